@@ -21,3 +21,14 @@
 **Remaining, by reading.** `--exclude-table` also leaves out the change of a function or schema that has the table's OID, and lists it.
 
 **Test.** `undo_recreates_a_table_whose_oid_the_upgrade_gave_to_a_function_too`.
+
+**More of this kind,** which an independent model found by reading. Each now compares the catalog too.
+
+| An object with the OID of | Effect |
+|---|---|
+| A table in `--exclude-table` | A function's or type's change was left out |
+| An identity's sequence | A recreated function did not get its owner |
+| An extension | The rows of that extension's tables were not restored |
+| A rebuilt index, a dropped table, or a table or index that `diff --sql` recreates | It was misclassified as changed, unrelated or missing |
+
+`undo_recreates_functions_with_the_oids_of_an_excluded_table_and_its_sequence` covers the first two. The others have no test.

@@ -9,6 +9,7 @@ use crate::{
     comparison::compare_tables,
     connection::{Connection, DISABLE_TIMEOUTS, is_transient},
     deadline::run_with_timeout,
+    large_objects::stop_large_object_writes,
     progress::{Claim, Phase, Progress, format_database_change},
     sequences::{copy_sequences, stop_sequences},
     source::{
@@ -86,6 +87,7 @@ pub fn cut_over(import: &Import, target: &Target, accepts_differences: bool) -> 
         progress.target.execute_sql(END_OTHER_SESSIONS)?;
         let source = import.source.connect()?;
         write_guard::set_read_only_default(import, &source)?;
+        stop_large_object_writes(import, &source)?;
         terminate_sessions(import, &source)?;
         remove_slot(import, &source)?;
         progress

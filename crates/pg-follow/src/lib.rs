@@ -13,6 +13,7 @@ mod connection;
 mod copied_once;
 mod cut_over;
 mod deadline;
+mod large_objects;
 mod library;
 pub mod messages;
 mod progress;

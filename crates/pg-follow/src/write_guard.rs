@@ -6,6 +6,7 @@
 use crate::{
     Import,
     connection::{Connection, has_sqlstate},
+    large_objects::resume_large_object_writes,
     progress::{LOCK_KEY, format_database_change},
     sequences::{has_stopped_sequences, resume_sequences},
     source::format_items,
@@ -103,6 +104,7 @@ pub fn resume_writes(import: &Import, source: &Connection) -> Result<()> {
     ))? {
         resume_sequences(import, source)?;
         create_functions(import, source)?;
+        resume_large_object_writes(import, source)?;
         reset_read_only_default(import, source)?;
     }
     Ok(())

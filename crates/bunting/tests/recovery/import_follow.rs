@@ -560,3 +560,38 @@ async fn cut_over_during_the_initial_copy_needs_no_session_of_the_replaced_datab
     assert_eq!(failure.get_code(), "not_found", "{failure:?}");
     follower.kill().await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cut_over_of_a_superuser_stops_large_objects_until_it_is_abandoned() {
+    let schema = "CREATE TABLE items (id int PRIMARY KEY);\n\\c shop postgres\nREVOKE EXECUTE ON FUNCTION lo_put FROM PUBLIC";
+    let (_server, url) = start_source("wal_level = logical", schema);
+    let superuser_url = url.replace("shop@", "postgres@");
+    let cluster = TestCluster::start().await;
+    let mut follower = start_follower(&cluster, &superuser_url, "Following").await;
+    cluster
+        .run_command(&list_arguments(&superuser_url, "--cut-over"))
+        .await;
+    assert!(follower.wait().await.unwrap().success());
+
+    let (client, write) = (
+        connect_client(&url).await,
+        "SELECT lo_from_bytea(0, 'invoice')",
+    );
+    let error = client.batch_execute(write).await.unwrap_err();
+    let refusals = [
+        SqlState::INSUFFICIENT_PRIVILEGE,
+        SqlState::READ_ONLY_SQL_TRANSACTION,
+    ];
+    assert!(refusals.contains(error.code().unwrap()), "{error:?}");
+    cluster
+        .run_command(&["tenant", "import", "copy", "--from", &url])
+        .await;
+
+    cluster
+        .run_command(&list_arguments(&superuser_url, "--abandon"))
+        .await;
+    let client = connect_client(&url).await;
+    query_rows(&client, write).await;
+    let query = "SELECT has_function_privilege('lo_put'::regproc, 'EXECUTE')::int::int8";
+    assert_eq!(query_i64(&client, query).await, 0);
+}

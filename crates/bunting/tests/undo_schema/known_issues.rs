@@ -95,17 +95,9 @@ async fn check_exact_undo(tables: &str, mistake: &str) {
 
 #[tokio::test]
 #[should_panic(expected = "known issue: the definitions differ")]
-async fn an_attached_index_is_detached() {
+async fn a_restored_partition_keeps_its_index_unattached() {
     let tables = "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE one PARTITION OF t FOR VALUES IN (1)
         CREATE TABLE rest PARTITION OF t DEFAULT; CREATE INDEX parent_index ON ONLY t (id); CREATE INDEX child_index ON rest (id)";
-    let mistake = "ALTER INDEX parent_index ATTACH PARTITION child_index";
-    check_exact_undo(tables, mistake).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "does not allow null values")]
-async fn an_updated_column_of_a_not_null_domain_is_dropped() {
-    let tables = "CREATE DOMAIN amount AS int NOT NULL DEFAULT 1; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
-    let mistake = "ALTER TABLE t ADD total amount\nUPDATE t SET total = 2";
+    let mistake = "DROP TABLE rest";
     check_exact_undo(tables, mistake).await;
 }

@@ -249,3 +249,33 @@ async fn undo_recreates_a_table_whose_oid_the_upgrade_gave_to_a_function_too() {
     cluster.run_command(&undo).await;
     assert_eq!(query_text(&client, read_links).await, expected);
 }
+
+#[tokio::test]
+async fn undo_recreates_functions_with_the_oids_of_an_excluded_table_and_its_sequence() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    // The upgrade assigns OIDs from the lowest one on, and gives the first ones to other objects.
+    let schema = "SELECT lo_unlink(lo_create(0)) FROM generate_series(1, 200);
+        CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY); CREATE ROLE author; GRANT author TO owner;
+        GRANT CREATE ON SCHEMA public TO author; SET ROLE author;
+        DO $$ BEGIN FOR number IN 1..500 LOOP
+            EXECUTE format('CREATE FUNCTION get_%s() RETURNS int RETURN 1', number); END LOOP; END $$";
+    execute_sql(&main.connect_client().await, schema).await;
+    cluster.run_command(&UPGRADE).await;
+    let client = main.connect_client().await;
+    let query = "SELECT string_agg(proname, ', ') FROM pg_proc WHERE oid IN ('orders'::regclass, 'orders_id_seq'::regclass) HAVING count(*) = 2";
+    let functions = query_text(&client, query).await;
+
+    let since = format!("--since={}", test_cluster::get_current_time());
+    execute_sql(&client, &format!("DROP FUNCTION {functions}")).await;
+    let undo = [
+        "undo",
+        "shop",
+        &since,
+        "--until=now",
+        "--exclude-table=orders",
+        "--apply",
+    ];
+    cluster.run_command(&undo).await;
+    let query = "SELECT count(*) FROM pg_proc WHERE proowner = 'author'::regrole";
+    assert_eq!(query_i64(&client, query).await, 500);
+}

@@ -10,10 +10,8 @@ use undo_facts::definitions::objects::list_objects;
 use undo_facts::ledger::find_new_oid;
 use undo_plan::Result;
 use undo_plan::definitions::changes::Change;
-use undo_plan::definitions::entries::Address;
+use undo_plan::definitions::entries::{Address, PG_CLASS_OID};
 use undo_plan::refusals::report_conflict;
-
-const PG_CLASS_OID: u32 = 1259;
 
 /// The table with the name $1 in the schema with the name $2.
 const FIND_TABLE: &str = "

@@ -17,7 +17,7 @@ use postgres_protocol::escape::escape_identifier;
 use std::collections::HashSet;
 use types::names::TRUSTED_STATEMENT_PREFIX;
 use undo_facts::definitions::SchemaReversal;
-use undo_facts::definitions::entries::{HAS_OID, list_entries};
+use undo_facts::definitions::entries::{HAS_OID, list_entries, query_addresses};
 use undo_facts::definitions::objects::{Name, Names, find_object, list_objects};
 use undo_facts::tables::LIST_PARTITIONS;
 use undo_plan::Result;
@@ -70,6 +70,12 @@ SELECT format('ALTER TABLE pg_temp.%I ALTER %I TYPE text', relname, attname)
 FROM pg_type t JOIN pg_attribute ON atttypid IN (t.oid, typarray) JOIN pg_class c ON c.oid = attrelid
 WHERE t.oid = $1 AND relnamespace = pg_my_temp_schema() AND relkind = 'r'";
 
+/// For each of the columns $1 to $3 that is `NOT NULL`, the command that makes it so.
+const FORMAT_NOT_NULL: &str = "
+SELECT format('ALTER TABLE %s ALTER %I SET NOT NULL', attrelid::regclass, attname) AS text
+FROM unnest($1::oid[], $2::oid[], $3::int[]) e (class, oid, sub) JOIN pg_attribute ON (attrelid, attnum) = (e.oid, e.sub)
+WHERE attnotnull ORDER BY attrelid, attnum";
+
 const FIND_RELATION: &str =
     "SELECT oid FROM pg_class WHERE (tableoid, relname, relnamespace) = ($1, $2, $3)";
 
@@ -112,13 +118,7 @@ impl<'a> SchemaExecution<'a> {
             execution.set_names(transaction, &reversal.names).await?;
             execution.reverse_final_names(reversal);
             check_later_properties(reversal, transaction).await?;
-            let creation = &reversal.creation;
-            run_creation(
-                transaction,
-                &creation.statements[..creation.early_count],
-                "{}",
-            )
-            .await?;
+            run_early_creation(reversal, transaction).await?;
             transaction
                 .run_statements(Vec::from_iter(reversal.column_entries.clone()))
                 .await?;
@@ -522,6 +522,30 @@ async fn list_defaulted(session: &Session, statements: &[Statement]) -> Result<V
         }
     }
     Ok(columns)
+}
+
+/// Runs the statements that precede the rows. Each of the `required_columns` stays as it is.
+async fn run_early_creation(
+    reversal: &SchemaReversal,
+    transaction: &mut Transaction<'_>,
+) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Command {
+        text: String,
+    }
+    let (creation, columns) = (&reversal.creation, &reversal.required_columns);
+    let commands: Vec<Command> =
+        query_addresses(transaction.session, FORMAT_NOT_NULL, columns, &[]).await?;
+    run_creation(
+        transaction,
+        &creation.statements[..creation.early_count],
+        "{}",
+    )
+    .await?;
+    for command in commands {
+        run_command(transaction, &command.text).await?;
+    }
+    Ok(())
 }
 
 async fn run_creation(

@@ -1,6 +1,7 @@
 //! Adapts the objects that a comparison's script recreates to the later schema changes of the new branch.
 
 use crate::definitions::SchemaReversal;
+use crate::definitions::checks::PG_CONSTRAINT_OID;
 use crate::definitions::objects::Name;
 use pg_session::Session;
 use postgres_protocol::escape::escape_identifier;
@@ -8,9 +9,7 @@ use serde::Deserialize;
 use std::collections::HashSet;
 use undo_plan::Result;
 use undo_plan::definitions::creation::{Statement, StatementKind};
-use undo_plan::definitions::entries::{Address, Entry};
-
-const PG_CLASS_OID: u32 = 1259;
+use undo_plan::definitions::entries::{Address, Entry, PG_CLASS_OID};
 
 /// The indexes of the tables $1, and of the columns $2 and $3. A value is the name of the index's table, if that is in $1.
 const LIST_INDEXES: &str = "
@@ -71,8 +70,9 @@ pub(crate) async fn list_name_holders(
 impl NameHolder {
     /// Returns whether `entry` of the new branch belongs to this relation or its constraint.
     pub fn has_entry(&self, entry: &Entry) -> bool {
-        let oid = entry.id.address.oid;
-        oid == self.oid || Some(oid) == self.constraint_oid
+        let Address { class, oid, .. } = entry.id.address;
+        (class, oid) == (PG_CLASS_OID, self.oid)
+            || (class, Some(oid)) == (PG_CONSTRAINT_OID, self.constraint_oid)
     }
 }
 
@@ -90,7 +90,7 @@ impl SchemaReversal {
             names.extend(session.query_values(LIST_NAMES, &[]).await?);
         }
         for holder in holders {
-            let address = build_address((holder.oid, 0));
+            let address = Address::from_relation(holder.oid);
             let (name, namespace) = (
                 format!("bunting_diff_{}", holder.oid),
                 Some(holder.namespace),

@@ -8,7 +8,7 @@ use undo_plan::Result;
 use undo_plan::definitions::changes::Change;
 use undo_plan::definitions::entries::Address;
 
-const PG_CONSTRAINT_OID: u32 = 2606;
+pub(crate) const PG_CONSTRAINT_OID: u32 = 2606;
 
 impl SchemaReversal {
     /// Gives the current OID to each `NOT VALID` check of the step that a later undo has dropped and added again.

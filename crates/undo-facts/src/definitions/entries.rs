@@ -58,7 +58,7 @@ WHERE definition IS DISTINCT FROM 'derived'
 pub const HAS_OID: &str = "oid = ANY ($1)";
 
 /// Runs `query`, which continues `common.sql`, with the parts of `addresses` as $1 to $3.
-pub(crate) async fn query_addresses<T: DeserializeOwned>(
+pub async fn query_addresses<T: DeserializeOwned>(
     session: &Session,
     query: &str,
     addresses: &[Address],

@@ -8,6 +8,7 @@ pub mod attachments;
 mod checks;
 mod creation;
 pub mod entries;
+mod inheritance;
 pub mod objects;
 mod renames;
 pub mod replaced_sequences;
@@ -16,7 +17,8 @@ mod sequences;
 use crate::definitions::adaptations::{ParentChanges, list_name_holders};
 use crate::definitions::attachments::Parent;
 use crate::definitions::creation::{list_dependencies, plan_creation};
-use crate::definitions::entries::{list_changed_entries, list_entries};
+use crate::definitions::entries::{list_changed_entries, list_entries, query_addresses};
+use crate::definitions::inheritance::add_inheritance_fields;
 use crate::definitions::objects::{Names, find_object, list_names, list_objects};
 use crate::definitions::renames::{list_renamed_entries, select_temporary_names};
 use crate::definitions::replaced_sequences::Replacement;
@@ -37,10 +39,10 @@ use undo_plan::ledger::LEDGER;
 use undo_plan::refusals::refuse_reversal;
 use undo_plan::sql::{format_literal, join_list};
 
-/// The tables that belong to the extensions among the objects $1.
+/// The tables that belong to the extensions among the addresses $1 to $3.
 const LIST_EXTENSION_TABLES: &str = "
 SELECT classid::int8 AS class, objid::int8 AS oid, 0 AS sub FROM pg_depend JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid)
-WHERE deptype = 'e' AND refobjid = ANY ($1) AND relkind = 'r'";
+WHERE deptype = 'e' AND (refclassid, refobjid, refobjsubid) IN (SELECT * FROM unnest($1::oid[], $2::oid[], $3::int[])) AND relkind = 'r'";
 
 /// The columns that store values of the row types of the tables $1, also inside another type.
 const LIST_ROW_TYPE_COLUMNS: &str = "
@@ -81,6 +83,9 @@ pub struct SchemaReversal {
     /// The foreign keys that the step's new partitions have from their parents. `DETACH PARTITION` keeps them, so they
     /// are dropped after it. `creation` has those that a table had of its own before `ATTACH PARTITION` adopted them.
     pub inherited_keys: Vec<Address>,
+    /// The partitions' columns that were `NOT NULL` before the step made their parents' so. Before PostgreSQL 18,
+    /// a parent's `DROP NOT NULL` also applies to them.
+    pub required_columns: Vec<Address>,
     /// Of the data in the tables and columns that the step created.
     pub digests: HashMap<Address, String>,
     /// The same after the later steps, if only those have changed the data.
@@ -117,7 +122,8 @@ pub(crate) async fn plan_reversal(
     (commits, step_index): (&[types::changes::Commit], u64),
     reversed_keys: &HashSet<String>,
 ) -> Result<(Option<SchemaReversal>, SchemaReversal)> {
-    let (old, new) = list_changed_entries(before, after, commits).await?;
+    let (mut old, mut new) = list_changed_entries(before, after, commits).await?;
+    add_inheritance_fields([before, after], [&mut old, &mut new]).await?;
     let mut left_out = list_changes(old, new);
     let mut changes = match table_oids {
         Some(oids) => {
@@ -130,7 +136,8 @@ pub(crate) async fn plan_reversal(
     keep_replaced_schemas(&mut changes, &mut left_out);
     let is_excluded = |change: &Change| {
         let entry = change.get_entry();
-        excluded_oids.contains(&entry.table_oid.unwrap_or(entry.id.address.oid))
+        let oid = entry.table_oid.or(entry.id.address.get_relation_oid());
+        oid.is_some_and(|oid| excluded_oids.contains(&oid))
     };
     left_out
         .extend(changes.extract_if(.., |change| change.is_maintenance() || is_excluded(change)));
@@ -173,6 +180,7 @@ async fn plan_step_changes(
     named.extend(reversal.list_renamed());
     reversal.oid_entries = plan_object_entries(before, &reversal.recreated_objects).await?;
     reversal.inherited_keys = reversal.list_inherited_keys(after).await?;
+    reversal.required_columns = reversal.list_required_columns(before).await?;
     reversal.column_entries = plan_column_entries(&reversal.recreated_columns);
     let table_oids = Vec::from_iter(reversal.recreated_columns.iter().map(|it| it.table_oid));
     if let Some(column) = before
@@ -184,10 +192,13 @@ async fn plan_step_changes(
             "the drop of a column that is also a field of the values in {column}"
         )));
     }
-    let recreated_oids = Vec::from_iter(reversal.recreated_objects.iter().map(|it| it.oid));
-    let tables: Vec<Address> = before
-        .query_records(LIST_EXTENSION_TABLES, &[&recreated_oids])
-        .await?;
+    let tables: Vec<Address> = query_addresses(
+        before,
+        LIST_EXTENSION_TABLES,
+        &reversal.recreated_objects,
+        &[],
+    )
+    .await?;
     reversal
         .dropped_tables
         .extend(tables.iter().map(|it| it.oid));
@@ -293,12 +304,9 @@ async fn plan_changes(
         .filter(is_outermost)
         .copied()
         .collect();
-    let created_oids = Vec::from_iter(reversal.removal.statements.iter().map(|it| it.address.oid));
-    outermost.extend(
-        after
-            .query_records::<Address>(LIST_EXTENSION_TABLES, &[&created_oids])
-            .await?,
-    );
+    let removed = Vec::from_iter(reversal.removal.statements.iter().map(|it| it.address));
+    outermost
+        .extend(query_addresses::<Address>(after, LIST_EXTENSION_TABLES, &removed, &[]).await?);
     for object in list_objects(after, &outermost).await? {
         if let Some(digest) = object.compute_digest(after).await? {
             let Address { oid, sub, .. } = object.address;

@@ -11,8 +11,9 @@ SELECT e.class::int8, e.oid::int8, e.sub, name, namespace::int8, rename_command,
              (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_index JOIN pg_attribute
                 ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = c.oid AND indisprimary), 'xmin')) END,
            c.oid::regclass, CASE WHEN e.sub > 0 THEN (
-             SELECT format(' WHERE %I::text IS DISTINCT FROM (%s)::%s::text', attname,
-                           coalesce(pg_get_expr(adbin, adrelid), 'NULL'), format_type(atttypid, atttypmod))
+             -- A domain may refuse a cast of NULL.
+             SELECT format(' WHERE %I::text IS DISTINCT FROM %s', attname,
+                           coalesce('(' || pg_get_expr(adbin, adrelid) || ')::' || format_type(atttypid, atttypmod) || '::text', 'NULL'))
              FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
                AND (attgenerated <> '' OR adbin::text !~ ':funcformat 0|SQLVALUEFUNCTION')
              WHERE (attrelid, attnum) = (e.oid, e.sub)) END)

@@ -41,33 +41,38 @@ fn list_candidates(
         let holder = holders.get(&(&entry.id.catalog, &entry.description));
         entry.id.address.sub == 0 && holder.is_some_and(|address| *address != entry.id.address)
     };
-    let mut excluded_oids = recreated_oids.clone();
+    let mut excluded =
+        HashSet::<_>::from_iter(recreated_oids.iter().copied().map(Address::from_relation));
     // A detached table is only attached again.
     for table in old.values().filter(|it| it.id.catalog == "pg_class") {
         if new
             .get(&table.id)
             .is_some_and(|now| now.description == table.description)
         {
-            excluded_oids.remove(&table.id.address.oid);
+            excluded.remove(&table.id.address);
         }
     }
-    excluded_oids.extend(
+    excluded.extend(
         old.values()
             .filter(is_replaced)
-            .map(|entry| entry.id.address.oid),
+            .map(|entry| entry.id.address),
     );
     let is_renamed = |entry: &&Entry| {
-        let mut oids = entry.table_oid.into_iter().chain([entry.id.address.oid]);
+        let table = entry.table_oid.map(Address::from_relation);
+        let mut addresses = table
+            .into_iter()
+            .chain([entry.id.address.get_whole_object()]);
         new.get(&entry.id)
             .is_some_and(|now| now.description != entry.description)
-            && !oids.any(|oid| excluded_oids.contains(&oid))
+            && !addresses.any(|address| excluded.contains(&address))
     };
     let candidates = Vec::from_iter(old.values().filter(is_renamed));
     // A table returns under its old name, so its renamed schema is created again with what the table needs.
     let has_recreated_table = |schema: &&Entry| {
         schema.id.catalog == "pg_namespace"
             && old.values().any(|table| {
-                recreated_oids.contains(&table.id.address.oid)
+                (table.id.address.get_relation_oid())
+                    .is_some_and(|oid| recreated_oids.contains(&oid))
                     && table.fields.get("relnamespace") == schema.fields.get("oid")
             })
     };

@@ -84,8 +84,9 @@ impl SchemaReversal {
         let mut reads = futures::stream::iter(reads).buffered(CONCURRENT_RELATION_COUNT);
         while let Some((oid, text)) = reads.try_next().await? {
             let mut statements = self.creation.statements.iter_mut();
-            let setval =
-                statements.find(|it| it.address.oid == oid && it.kind == StatementKind::Query);
+            let setval = statements.find(|it| {
+                it.address.get_relation_oid() == Some(oid) && it.kind == StatementKind::Query
+            });
             if let Some((statement, text)) = setval.zip(text) {
                 statement.text = text;
             }

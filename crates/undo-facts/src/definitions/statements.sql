@@ -258,11 +258,11 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   WHERE catalog = 'pg_description' AND identity IS NOT NULL
   UNION ALL
   -- A function runs as its owner while the rows are restored, so it and what it may read get theirs first.
-  SELECT CASE WHEN e.oid IN (TABLE late_routines) THEN 53 WHEN type IN ('function', 'schema', 'sequence', 'table') THEN 49 ELSE 93 END,
+  SELECT CASE WHEN catalog = 'pg_proc' AND e.oid IN (TABLE late_routines) THEN 53 WHEN type IN ('function', 'schema', 'sequence', 'table') THEN 49 ELSE 93 END,
          'owner', json_build_array(format('ALTER %s %s OWNER TO %s', keyword, identity, owner::regrole),
                                        namespace::regnamespace, owner::regrole)::text
   FROM ownerships o WHERE (o.class, o.oid, o.sub) = (e.class, e.oid, 0) AND e.class::regclass::text = catalog AND keyword IS NOT NULL
-    AND NOT EXISTS (SELECT FROM sequence_owners WHERE objid = e.oid AND deptype = 'i')
+    AND NOT EXISTS (SELECT FROM sequence_owners WHERE (classid, objid, deptype) = (e.class, e.oid, 'i'))
   UNION ALL
   SELECT v.* FROM ownerships o, concat(keyword, ' ', (pg_identify_object(e.class, e.oid, 0)).identity) target,
     LATERAL (SELECT (SELECT format(' (%I)', attname) FROM pg_attribute WHERE (attrelid, attnum) = (o.oid, o.sub))) a (column_list),

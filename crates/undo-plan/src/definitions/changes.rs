@@ -18,7 +18,7 @@ pub const NAMESPACE_FIELDS: [&str; 4] = [
     "typnamespace",
 ];
 
-const NOT_NULL_FIELD: &str = "attnotnull";
+pub const NOT_NULL_FIELD: &str = "attnotnull";
 pub const CLUSTER_FIELD: &str = "indisclustered";
 
 /// What `ALTER COLUMN ... TYPE` sets. The others follow from the first three.
@@ -188,14 +188,14 @@ pub fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
         }
     }
     changes.extend(after.into_values().map(Change::Create));
-    let rebuilt_oids = list_rebuilt_objects(&changes);
-    changes.retain(|change| !rebuilt_oids.contains(&change.get_address().oid));
+    let rebuilt = list_rebuilt_objects(&changes);
+    changes.retain(|change| !rebuilt.contains(&change.get_address()));
     changes
 }
 
-/// Returns both OIDs of each index that was replaced by an equal one, as in `REINDEX CONCURRENTLY`, and of each such
+/// Returns both addresses of each index that was replaced by an equal one, as in `REINDEX CONCURRENTLY`, and of each such
 /// not-null constraint of a converted column. PostgreSQL 18 replaces that, and cannot drop the one of an identity.
-fn list_rebuilt_objects(changes: &[Change]) -> HashSet<u32> {
+fn list_rebuilt_objects(changes: &[Change]) -> HashSet<Address> {
     let conversions = changes.iter().filter(|it| it.is_conversion());
     let converted_columns: HashSet<_> = conversions
         .map(Change::get_address)
@@ -212,15 +212,15 @@ fn list_rebuilt_objects(changes: &[Change]) -> HashSet<u32> {
         .filter(|entry| matches!(entry.id.catalog.as_str(), "pg_attribute" | "pg_constraint"))
         .map(|entry| entry.table_oid)
         .collect();
-    // The options and the comment of an index are other entries with its OID.
-    let mut definitions: HashMap<u32, Vec<&str>> = HashMap::new();
+    // The options and the comment of an index are other entries with its address.
+    let mut definitions: HashMap<Address, Vec<&str>> = HashMap::new();
     for entry in changes.iter().map(Change::get_entry) {
         definitions
-            .entry(entry.id.address.oid)
+            .entry(entry.id.address)
             .or_default()
             .push(&entry.definition);
     }
-    let mut oids: HashMap<_, Vec<u32>> = HashMap::new();
+    let mut groups: HashMap<_, Vec<Address>> = HashMap::new();
     for change in changes {
         let (Change::Drop(entry) | Change::Create(entry)) = change else {
             continue;
@@ -229,13 +229,15 @@ fn list_rebuilt_objects(changes: &[Change]) -> HashSet<u32> {
         if column.is_some()
             || entry.id.catalog == "pg_index" && !altered_tables.contains(&entry.table_oid)
         {
-            oids.entry((column, &definitions[&entry.id.address.oid]))
+            groups
+                .entry((column, &definitions[&entry.id.address]))
                 .or_default()
-                .push(entry.id.address.oid);
+                .push(entry.id.address);
         }
     }
-    oids.into_values()
-        .filter(|oids| oids.len() == 2)
+    groups
+        .into_values()
+        .filter(|group| group.len() == 2)
         .flatten()
         .collect()
 }
@@ -346,7 +348,10 @@ pub fn extract_changes(
             let mut table_parts = iter_required(address)
                 .copied()
                 .chain([address.get_whole_object()])
-                .filter(|it| it.oid != address.oid || address.sub > 0 && it != address)
+                .filter(|it| {
+                    it.get_whole_object() != address.get_whole_object()
+                        || address.sub > 0 && it != address
+                })
                 .filter(|it| {
                     dropped
                         .get(it)

@@ -3,7 +3,9 @@
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
-/// Identifies an object as `pg_depend` does.
+pub const PG_CLASS_OID: u32 = 1259;
+
+/// Identifies an object as `pg_depend` does. After `pg_upgrade`, objects of different catalogs share OIDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Deserialize)]
 pub struct Address {
     pub oid: u32,
@@ -38,6 +40,19 @@ pub struct Entry {
 pub type Entries = BTreeMap<EntryId, Entry>;
 
 impl Address {
+    pub fn from_relation(oid: u32) -> Self {
+        Self {
+            oid,
+            class: PG_CLASS_OID,
+            sub: 0,
+        }
+    }
+
+    /// Returns the OID of a relation, or of a column's relation.
+    pub fn get_relation_oid(self) -> Option<u32> {
+        (self.class == PG_CLASS_OID).then_some(self.oid)
+    }
+
     /// Returns a column's table, and any other object itself.
     pub fn get_whole_object(self) -> Self {
         Self { sub: 0, ..self }
