@@ -91,3 +91,15 @@ In the fourth, that failed a branch with unlogged rows over to an upgraded host,
 | A standby takes over | A stall exchanged owner and standby, and the test waited for the owner's joins | The wait restarts when the roles change |
 | A page node reaches the log nodes on a full link | A stalled log node is reported correctly | Reports are skipped for 3 s after the test's own ping of a log node took 500 ms |
 | Many missed revocations do not block a start | A limit of 10 s remained from its time as an expected failure | Removed. No controller runs, so a blocked start still fails |
+
+## One pass at a time
+
+CI failed `promises_hold_while_computes_fail` in its first minutes, and its log kept no output of that test. Of five whole runs with both passes and the lint side by side, one passed.
+
+| Guess | Result |
+|---|---|
+| Load alone fails tests | Wrong again. Of 915 cluster tests with their files in memory, at load averages of 110 to 360, 913 passed. Two missed a script whose directory had been deleted by mistake |
+| A rare race, which load widens | The fault tests were repeated on one to three cores. That found [a race in their own SQL](bugs/fault-test-drops-index-by-current-name.md), which is the probable cause, and a deleted tenant that kept committing |
+
+The lint now ends before the first test, the pass on 18 follows that on 15, and a pass has 24 threads on 32 cores. Fault tests therefore run beside fewer other clusters than before.
+Their limits, timing, workload and seeds are the same. A failed test's output is repeated at the end of its pass.
