@@ -198,9 +198,13 @@ impl BranchCore {
                 .await?;
         }
         drop(manifest);
-        self.remove_live(&mut candidates, &self.get_manifest())
-            .await?;
-        if !candidates.is_empty() && self.get_manifest().writer_id != self.writer_id {
+        // Only a manifest that this handle has written shows that a candidate is garbage. A takeover
+        // during `remove_live` may install a later one of the previous owner, which names more runs.
+        let manifest = self.get_manifest();
+        let is_inherited = manifest.writer_id != self.writer_id;
+        self.remove_live(&mut candidates, &manifest).await?;
+        drop(manifest);
+        if !candidates.is_empty() && is_inherited {
             self.clone().take_over().await?;
             self.remove_live(&mut candidates, &self.get_manifest())
                 .await?;
