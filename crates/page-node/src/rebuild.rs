@@ -97,8 +97,10 @@ impl Branch {
         while let Some((owner, run)) = pending.last().cloned() {
             let is_new = |(_, run): &(_, RunId)| pending.iter().all(|(_, other)| other != run);
             let error = match owner.replace_run(run).await {
-                Ok(()) => {
-                    count_outcome("repaired");
+                Ok(was_damaged) => {
+                    if was_damaged {
+                        count_outcome("repaired");
+                    }
                     pending.pop();
                     continue;
                 }
@@ -123,12 +125,17 @@ impl Branch {
     }
 
     /// Concurrent calls for one run rebuild it once: the others find it replaced.
-    async fn replace_run(self: &Arc<Self>, run: RunId) -> Result<(), RebuildError> {
+    /// Returns false if `run` was not damaged, but deleted by an earlier owner that had replaced it.
+    async fn replace_run(self: &Arc<Self>, run: RunId) -> Result<bool, RebuildError> {
         let lease = self.acquire_lease().map_err(RebuildError::Other)?;
         let damage_time = BootInstant::now();
+        if self.layers.is_run_replaced_by_earlier_owner(run).await? {
+            tracing::info!(key = %self.identity.key, %run, "the run is not damaged: an earlier owner has replaced it");
+            return Ok(false);
+        }
         let _guard = lease.rebuild_lock.lock().await;
         if self.recover_from_caches(run, damage_time).await? {
-            return Ok(());
+            return Ok(true);
         }
         self.wait_until_readable(self.identity.start.lsn)
             .await
@@ -136,7 +143,7 @@ impl Branch {
         if let Some(rebuild) = self.layers.begin_rebuild(run).await? {
             self.ingest_again(rebuild).await?;
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn recover_from_caches(

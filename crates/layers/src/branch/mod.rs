@@ -153,6 +153,8 @@ struct State {
     last_orphan_sweep: Option<Instant>,
     is_fenced: bool,
     has_missed_flush: bool,
+    /// Whether an earlier owner replaced the manifest between this handle's load and its takeover.
+    has_missed_manifest: bool,
 }
 
 #[derive(Clone)]
@@ -200,6 +202,7 @@ impl State {
             last_orphan_sweep: None,
             is_fenced: false,
             has_missed_flush: false,
+            has_missed_manifest: false,
         }
     }
 }

@@ -289,6 +289,8 @@ impl BranchCore {
                 state
                     .staged
                     .retain(|staged| staged.end.lsn > manifest.durable.lsn);
+            } else {
+                state.has_missed_manifest = true;
             }
             let previous = std::mem::replace(&mut state.manifest, Arc::new(manifest));
             state
@@ -299,14 +301,33 @@ impl BranchCore {
         });
     }
 
-    /// Fails if another owner has taken over. That owner deletes runs that this handle's manifest
-    /// still names, so an object that is missing is then no sign of damage.
+    /// Fails if another owner has taken over, or if the handle is closed. That owner, or the purge that
+    /// closed the handle, deletes runs that this handle's manifest still names, so an object that is
+    /// missing is then no sign of damage.
     pub(super) async fn check_ownership(self: &Arc<Self>) -> Result<()> {
         self.load_manifest_once().await?;
         match self.fetch_manifest(self.shard).await {
-            Ok(Some((stored, _))) => self.check_stored_owner(&stored).await,
-            Err(error @ Error::Unavailable(_)) => Err(error),
-            _ => Ok(()),
+            Ok(Some((stored, _))) => self.check_stored_owner(&stored).await?,
+            Err(error @ Error::Unavailable(_)) => return Err(error),
+            _ => {}
+        }
+        self.check_open()
+    }
+
+    /// Until a takeover, the writer of `manifest` may replace it and delete its runs. That includes an
+    /// earlier handle of the same assignment, which opening a branch does not fence.
+    pub(super) fn is_manifest_inherited(&self, manifest: &Manifest) -> bool {
+        manifest.version > 0 && manifest.writer_id != self.writer_id
+    }
+
+    pub(super) async fn is_inherited_manifest_replaced(&self, manifest: &Manifest) -> Result<bool> {
+        if self.is_standby || !self.is_manifest_inherited(manifest) {
+            return Ok(false);
+        }
+        match self.fetch_manifest(self.shard).await {
+            Ok(Some((stored, _))) => Ok(stored.version > manifest.version),
+            Ok(None) | Err(Error::Invalid(_)) => Ok(false),
+            Err(error) => Err(error),
         }
     }
 

@@ -31,6 +31,24 @@ pub struct Rebuild {
 }
 
 impl Branch {
+    /// Returns whether an earlier owner replaced the run `id` after this handle had loaded the manifest.
+    /// Its objects are then expected to be missing, and a new read does not need them.
+    pub async fn is_run_replaced_by_earlier_owner(&self, id: RunId) -> Result<bool> {
+        let core = &self.core;
+        let generation = core.load_manifest_once().await?;
+        if core
+            .is_inherited_manifest_replaced(&core.get_manifest())
+            .await?
+        {
+            core.run_detached(core.clone().take_over()).await?;
+        }
+        if !core.state.lock().has_missed_manifest || id.generation >= generation {
+            return Ok(false);
+        }
+        let live_ids = core.list_live_ids(&core.get_manifest()).await?;
+        Ok(!live_ids.contains(&id))
+    }
+
     /// Overwrites the damaged objects of the run `id` with what the disk cache and `remote_cache`
     /// hold. Returns whether the object store has had an intact run since `damage_time`, at which the
     /// caller found it damaged. Otherwise, call [`Self::begin_rebuild`].

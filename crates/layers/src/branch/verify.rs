@@ -102,7 +102,9 @@ impl Branch {
             let epochs = manifest.sealed.iter().chain([&manifest.current]);
             pass.add_runs(epochs.flat_map(Epoch::iter_runs));
             pass.check_runs().await?;
-            if pass.failures.is_empty() || !pass.is_inherited_manifest_replaced().await? {
+            if pass.failures.is_empty()
+                || !self.core.is_inherited_manifest_replaced(&manifest).await?
+            {
                 return pass.finish_report().await;
             }
             self.core
@@ -154,7 +156,7 @@ impl Branch {
         core.fence_earlier_assignments().await?;
         let mut pass = Pass::new(core);
         pass.check_root(horizon).await?;
-        if pass.report.problems.is_empty() && pass.has_inherited_manifest() {
+        if pass.report.problems.is_empty() && core.is_manifest_inherited(&pass.manifest) {
             core.run_detached(core.clone().take_over()).await?;
             pass.manifest = core.get_manifest();
         }
@@ -210,23 +212,6 @@ impl<'a> Pass<'a> {
             checked_ids: HashSet::default(),
             failures: Vec::new(),
             intact_runs: Vec::new(),
-        }
-    }
-
-    /// Until a takeover, the manifest's writer may replace it and delete its runs. That includes an
-    /// earlier handle of the same assignment, which opening a branch does not fence.
-    fn has_inherited_manifest(&self) -> bool {
-        self.manifest.version > 0 && self.manifest.writer_id != self.core.writer_id
-    }
-
-    async fn is_inherited_manifest_replaced(&self) -> Result<bool> {
-        if self.core.is_standby || !self.has_inherited_manifest() {
-            return Ok(false);
-        }
-        match self.core.fetch_manifest(self.core.shard).await {
-            Ok(Some((stored, _))) => Ok(stored.version > self.manifest.version),
-            Ok(None) | Err(Error::Invalid(_)) => Ok(false),
-            Err(error) => Err(error),
         }
     }
 

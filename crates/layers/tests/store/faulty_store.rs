@@ -25,6 +25,8 @@ pub struct Faults {
     pub latency: Duration,
     /// Requests whose method and key start with this, such as `PUT layers/`, wait until it is reset.
     pub paused_prefix: Option<&'static str>,
+    /// This many of those requests start without waiting.
+    pub unpaused_request_count: usize,
     /// Once the node has written this much, its further writes never start.
     pub written_bytes_max: Option<u64>,
     /// Layers are stored with one bit flipped.
@@ -66,6 +68,11 @@ impl FaultyStore {
                 .paused_prefix
                 .is_some_and(|it| request.starts_with(it))
         };
+        let is_exempt = is_paused() && {
+            let count = &mut self.faults.lock().unpaused_request_count;
+            std::mem::replace(count, count.saturating_sub(1)) > 0
+        };
+        let is_paused = || !is_exempt && is_paused();
         self.statistics.lock().paused_request_count += usize::from(is_paused());
         while is_paused() {
             tokio::time::sleep(Duration::from_millis(2)).await;

@@ -13,6 +13,7 @@ mod integrity;
 mod model;
 mod neighbors;
 mod outage;
+mod outdated_manifests;
 mod retention;
 mod values;
 mod verification;
