@@ -103,3 +103,6 @@ CI failed `promises_hold_while_computes_fail` in its first minutes, and its log 
 
 The lint now ends before the first test, the pass on 18 follows that on 15, and a pass has 24 threads on 32 cores. Fault tests therefore run beside fewer other clusters than before.
 Their limits, timing, workload and seeds are the same. A failed test's output is repeated at the end of its pass.
+
+Less load exposes the opposite race. In the first such run, a test of latent damage wrote its whole log within one archive interval of 300 ms, and then found no object that ends before its horizon.
+It now waits for a first object.

@@ -177,6 +177,13 @@ async fn damage_holds_the_horizon_until_the_archive_can_rebuild_the_layer() {
 #[tokio::test(flavor = "multi_thread")]
 async fn layer_that_is_damaged_after_its_horizon_was_published_is_rebuilt_before_the_deletion() {
     let table = Table::connect(configure_cluster()).await;
+    // Only an object that ends before the horizon expires, and the whole log can fit into one archive interval.
+    let creation = table.client.batch_execute("CREATE TABLE filler ()");
+    creation.await.unwrap();
+    wait_until("the log has an object", async || {
+        !table.list_log_ends().await.is_empty()
+    })
+    .await;
     let (cluster, layer_key) = (&table.cluster, table.write_layer().await);
     let catalog = catalog::Catalog::new(&cluster.connect_object_store());
     let tenant = catalog.read_stored_tenant("shop").await.unwrap();
