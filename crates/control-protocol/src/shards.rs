@@ -10,17 +10,21 @@ use crate::{
     computes,
     error::{Error, Result},
     placement::{NodeView, Topology},
-    records::try_for_each_branch,
+    records::{iter_shards, map_branches, try_for_each_branch},
 };
 use catalog::{BranchRecord, TenantRecord};
-use futures::future::try_join_all;
-use rpc::page::{WaitForIngest, WarmStandby};
+use futures::future::{join_all, try_join_all};
+use rpc::page::{FlushBranch, WaitForIngest, WarmStandby};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use types::{BranchSpec, Lsn, NodeAddress, PageShard, ShardId};
 
 pub const SHARD_COUNT_MAX: u8 = 64;
 /// A move fails if its target needs longer. The target keeps warming until the move is repeated.
 const WARMING_TIMEOUT: Duration = Duration::from_secs(20);
+/// For all flushes before a split, which then continues without the rest.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
+/// The second round stores the log that has arrived during the first.
+const FLUSH_ROUND_COUNT: usize = 2;
 const REASSIGNMENT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Applies only if the shard is still assigned as `previous`.
@@ -263,8 +267,60 @@ pub(crate) async fn warm_standby(
     Ok(())
 }
 
+/// Flushes the open branches of `tenant`, because each new shard replays the log from its parent's
+/// durable LSN while reads wait. A failure only lengthens that replay.
+pub async fn flush_before_split(environment: &impl Environment, tenant: &TenantRecord) {
+    let flush_branch = |branch| async move {
+        let flushes = iter_shards(tenant)
+            .map(|(shard, owner)| flush_open_shard(environment, tenant, branch, shard, owner));
+        let results = join_all(flushes).await;
+        Ok(results.into_iter().collect::<rpc::Result<()>>()?)
+    };
+    let rounds = async {
+        let mut results = Vec::new();
+        for _ in 0..FLUSH_ROUND_COUNT {
+            let branches = tenant.iter_branches().filter(|it| it.has_active_log());
+            results = map_branches(branches, flush_branch).await;
+        }
+        results.into_iter().collect::<Result<()>>()
+    };
+    let result = run_until_timeout(environment, FLUSH_TIMEOUT, rounds).await;
+    if let Err(error) = result.unwrap_or(Err(Error::new_unavailable("the flush has timed out"))) {
+        tracing::warn!(tenant = tenant.name, %error, "splitting shards with unflushed log");
+    }
+}
+
+/// Flushes what `owner` has ingested of `branch`. Opens no idle branch.
+async fn flush_open_shard(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+    shard: ShardId,
+    owner: &NodeAddress,
+) -> rpc::Result<()> {
+    let query = WaitForIngest {
+        key: tenant.get_key(branch),
+        shard,
+        lsn: Lsn::ZERO,
+    };
+    let status = match call_while_up(environment, owner, &query, FLUSH_TIMEOUT).await {
+        Err(error) if error.kind == rpc::ErrorKind::NotOpen => return Ok(()),
+        result => result?,
+    };
+    if status.durable_lsn < status.ingested_lsn {
+        let request = FlushBranch {
+            spec: tenant.build_branch_spec(branch),
+            shard,
+            lsn: status.ingested_lsn,
+        };
+        call_while_up(environment, owner, &request, FLUSH_TIMEOUT).await?;
+    }
+    Ok(())
+}
+
 /// Doubles the shard count, unless the assignments have changed. If a shard has a standby, each
-/// half keeps a node with its data. The caller tells the running computes.
+/// half keeps a node with its data. The caller calls [`flush_before_split`] first, and afterwards
+/// tells the running computes.
 pub async fn split_shards(
     environment: &impl Environment,
     tenant: &TenantRecord,

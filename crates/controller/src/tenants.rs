@@ -246,6 +246,9 @@ pub async fn split_shards(
     tenant = controller
         .update_once(&tenant, request, None, |_| Ok(()))
         .await?;
+    if tenant.page_shards.len() < shard_count.into() {
+        shards::flush_before_split(controller, &tenant).await;
+    }
     while tenant.page_shards.len() < shard_count.into() {
         tenant = shards::split_shards(controller, &tenant).await?;
     }

@@ -1,9 +1,9 @@
 //! A tenant's shards are split while it commits and reads.
 
 use bench::ledger::{Depth, Ledger};
-use test_cluster::TestCluster;
+use test_cluster::{Branch, TestCluster, query_i64, wait_until};
 
-use crate::{LOAD, empty_caches, wait_for_commits};
+use crate::{LOAD, create_table, empty_caches, wait_for_commits};
 
 const PAGE_NODES: [&str; 2] = ["page-1", "page-2"];
 
@@ -70,4 +70,60 @@ async fn splits_keep_every_instant_of_a_running_tenant() {
                 .contains("ingest continues without a filter")
         );
     }
+}
+
+const ROW_COUNT: u32 = 8000;
+/// A lower bound on the log of `create_table` with `ROW_COUNT` rows. It fits in one memtable.
+const TABLE_LOG_BYTES: f64 = ROW_COUNT as f64 * 960.0;
+const UNFLUSHED_WARNING: &str = "splitting shards with unflushed log";
+
+async fn read_ingested_bytes(cluster: &TestCluster) -> f64 {
+    let metric = "bunting_page_ingested_bytes_total";
+    cluster.read_metric("page-1", metric).await
+}
+
+/// Returns once the page node has the table in a memtable.
+async fn create_unflushed_table(cluster: &TestCluster) -> Branch {
+    let main = cluster.create_tenant("shop").await;
+    create_table(&main, ROW_COUNT).await;
+    wait_until("the table is ingested", async || {
+        read_ingested_bytes(cluster).await >= TABLE_LOG_BYTES
+    })
+    .await;
+    main
+}
+
+/// Splits the tenant of `main`, and reads its table through the new shards.
+async fn split_and_read(cluster: &TestCluster, main: &Branch) {
+    (cluster.run_command(&["tenant", "split", "shop", "--shards=4"])).await;
+    let copy = cluster.create_branch(main, "copy").await;
+    let client = copy.wait_for_connection().await;
+    let row_count = query_i64(&client, "SELECT count(payload) FROM items").await;
+    assert_eq!(row_count, i64::from(ROW_COUNT));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_shards_do_not_replay_the_log_from_before_the_split() {
+    // A saturated machine can exceed the flush's timeout, which the controller reports.
+    for _ in 0..3 {
+        let cluster = TestCluster::start().await;
+        let main = create_unflushed_table(&cluster).await;
+        let earlier_bytes = read_ingested_bytes(&cluster).await;
+        split_and_read(&cluster, &main).await;
+        let replayed_bytes = read_ingested_bytes(&cluster).await - earlier_bytes;
+        if !cluster.read_log("controller-1").contains(UNFLUSHED_WARNING) {
+            println!("{earlier_bytes} bytes before the split, {replayed_bytes} after it");
+            // Without a flush, each shard that is read ingests the table again.
+            return assert!(replayed_bytes < TABLE_LOG_BYTES, "{replayed_bytes}");
+        }
+    }
+    panic!("no flush has succeeded");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn split_succeeds_while_no_layer_can_be_uploaded() {
+    let cluster = TestCluster::start().await;
+    let main = create_unflushed_table(&cluster).await;
+    (cluster.inject_faults(&["--outage", "--method=PUT", "--prefix=layers/"])).await;
+    split_and_read(&cluster, &main).await;
 }

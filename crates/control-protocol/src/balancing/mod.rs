@@ -145,6 +145,7 @@ impl Balancer {
         if updates.is_empty() && changes.is_empty() {
             match self.delay_adjustment(planner.choose_adjustment(), now, policy) {
                 Some(Adjustment::Split(id)) => {
+                    shards::flush_before_split(environment, &large[&id]).await;
                     let record = shards::split_shards(environment, &large[&id]).await?;
                     tracing::info!(
                         tenant = record.name,
