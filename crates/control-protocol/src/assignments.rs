@@ -443,7 +443,7 @@ pub(crate) async fn release_suspended_compute(
         may_end_sessions: false,
         keeps_long_transactions: false,
     };
-    match request_hand_over(environment, &branch.compute_host, &request).await? {
+    match request_hand_over(environment, tenant, branch, &request).await? {
         Some(HandOverOutcome::Declined) => Err(Error::new_unavailable(format!(
             "the compute of branch {:?} has not stopped yet",
             branch.name
@@ -452,14 +452,17 @@ pub(crate) async fn release_suspended_compute(
     }
 }
 
-/// Returns `None` if `host` is down.
+/// Returns `None` if the host of `branch` is down.
 async fn request_hand_over(
     environment: &impl Environment,
-    host: &NodeAddress,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
     request: &HandOverCompute,
 ) -> Result<Option<HandOverOutcome>> {
-    match call_across_pause(environment, host, request, STOP_TIMEOUT).await {
-        Err(error) if !environment.get_topology().is_down(host) => Err(error.into()),
+    match call_across_pause(environment, tenant, branch, request, STOP_TIMEOUT).await {
+        Err(error) if !environment.get_topology().is_down(&branch.compute_host) => {
+            Err(error.into())
+        }
         result => Ok(result.ok()),
     }
 }
@@ -514,7 +517,7 @@ async fn hand_over_compute(
         may_end_sessions,
         keeps_long_transactions: policy == SessionPolicy::KeepLongTransactions,
     };
-    let outcome = request_hand_over(environment, host, &request).await?;
+    let outcome = request_hand_over(environment, tenant, branch, &request).await?;
     if outcome == Some(HandOverOutcome::Declined) {
         return Ok(tenant.clone());
     }

@@ -6,6 +6,7 @@ use crate::{
     error::Result,
     placement::{NodeView, Topology},
 };
+use catalog::{BranchRecord, TenantRecord};
 use futures::future::{Either, join_all, select};
 use std::{collections::BTreeMap, pin::pin, time::Duration};
 use types::{NodeAddress, PageShard, Role};
@@ -60,21 +61,54 @@ pub async fn call_with_down_time<R: rpc::Request>(
     }
 }
 
-/// Like `call_while_up`, but repeats `request` if a silent compute host returns before it has been
-/// down for `PAUSE_DURATION_MAX`.
+/// Like `call_while_up` for the compute host of `branch`, but repeats `request` after a pause of that host.
 pub async fn call_across_pause<R: rpc::Request>(
     environment: &impl Environment,
-    host: &NodeAddress,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
     request: &R,
     timeout: Duration,
 ) -> rpc::Result<R::Response> {
     loop {
-        let response = call_while_up(environment, host, request, timeout).await;
-        if response.is_ok()
-            || !environment.get_topology().is_down(host)
-            || !wait_for_return(environment, host, may_be_paused).await
-        {
+        let response = call_while_up(environment, &branch.compute_host, request, timeout).await;
+        if response.is_ok() || !wait_for_paused_host(environment, tenant, branch).await {
             return response;
+        }
+    }
+}
+
+/// Returns whether the compute host of `branch` is down, and returns before it has been down for
+/// `PAUSE_DURATION_MAX` and before the compute has moved.
+pub(crate) async fn wait_for_paused_host(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) -> bool {
+    let host = &branch.compute_host;
+    let host_return = pin!(wait_for_return(environment, host, may_be_paused));
+    let compute_move = pin!(wait_until_moved(environment, tenant, branch));
+    let is_down = environment.get_topology().is_down(host);
+    is_down
+        && matches!(
+            select(host_return, compute_move).await,
+            Either::Left((true, _))
+        )
+}
+
+/// Returns once a later record of `tenant` gives `branch` another compute host.
+async fn wait_until_moved(
+    environment: &impl Environment,
+    tenant: &TenantRecord,
+    branch: &BranchRecord,
+) {
+    loop {
+        environment.sleep_for(PAUSE_CHECK_INTERVAL).await;
+        let read = environment.get_tenant(&tenant.name, PAUSE_CHECK_INTERVAL);
+        if let Ok(latest) = read.await
+            && latest.version > tenant.version
+            && (latest.get_branch(branch.id)).is_ok_and(|it| it.compute_host != branch.compute_host)
+        {
+            return;
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     Environment, assignments,
-    calls::{call_while_up, may_be_paused, wait_for_paused_nodes, wait_for_return},
+    calls::{call_while_up, may_be_paused, wait_for_paused_host, wait_for_return},
     clock::run_until_timeout,
     deleted_logs::skip_deleted_log,
     error::{Error, Result},
@@ -227,13 +227,12 @@ pub async fn move_compute(
     if previous.is_none() {
         return Ok(None);
     }
-    let host = &tenant.get_live_branch(id)?.compute_host;
+    let branch = tenant.get_live_branch(id)?;
     loop {
         match start_compute(environment, &tenant, id).await {
             Err(error)
                 if error.0.code == ErrorCode::Unavailable
-                    && wait_for_paused_nodes(environment, &environment.get_topology(), [host])
-                        .await => {}
+                    && wait_for_paused_host(environment, &tenant, branch).await => {}
             result => return result.map(Some),
         }
     }

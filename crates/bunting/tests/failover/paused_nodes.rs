@@ -83,3 +83,22 @@ async fn history_continues_on_the_replacement_of_a_page_node() {
     cluster.pause_node(details["page_nodes"][0].as_str().unwrap());
     cluster.run_command(&["history", "shop"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statistics_follow_a_compute_that_leaves_its_paused_host() {
+    let cluster = configure_cluster("--compute-hosts 2").start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.connect_client().await;
+    let details = cluster.show_running_branch(&main).await;
+    let host = details["compute"]["host"].as_str().unwrap();
+    cluster.pause_node(host);
+    // The command line would repeat a failed request.
+    let path = "/v1/tenants/shop/branches/main/compute/statistics";
+    let request = cluster.build_api_request("GET", path).send();
+    let cause_failover = async {
+        wait_for_node_state(&cluster, host, "down").await;
+        main.wait_for_connection().await
+    };
+    let (response, _client) = tokio::join!(request, cause_failover);
+    response.unwrap().error_for_status().unwrap();
+}

@@ -15,7 +15,7 @@ use control_protocol::{
     calls::{call_across_pause, call_while_up},
     error::{Error, Result},
     logs,
-    records::map_branches,
+    records::{get_available_tenant, map_branches},
 };
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream::BoxStream};
 use object_client::ObjectInfo;
@@ -210,6 +210,29 @@ async fn read_logical_size(
     .await?)
 }
 
+/// Follows a compute that moves during the call, but causes no failover.
+async fn read_compute_statistics(
+    controller: &Controller,
+    mut tenant: Arc<TenantRecord>,
+    id: BranchId,
+) -> Result<Option<api::ComputeStatistics>> {
+    loop {
+        let branch = tenant.get_live_branch(id)?;
+        let request = rpc::statistics::GetComputeStatistics {
+            key: tenant.get_key(branch),
+        };
+        let result = call_across_pause(controller, &tenant, branch, &request, SIZE_TIMEOUT).await;
+        if !matches!(result, Ok(Some(_))) {
+            let latest = get_available_tenant(controller, &tenant.name, Duration::ZERO).await?;
+            if latest.get_live_branch(id)?.compute_host != branch.compute_host {
+                tenant = latest;
+                continue;
+            }
+        }
+        return Ok(result?);
+    }
+}
+
 /// Show a branch's size, and what its compute is doing
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/compute/statistics",
     params(BranchPath), responses((status = OK, body = api::BranchStatistics)))]
@@ -219,19 +242,16 @@ async fn read_statistics(
 ) -> HttpResult<Json<api::BranchStatistics>> {
     let tenant = controller.get_current_tenant(&path.tenant).await?;
     let branch = tenant.find_live_branch(&path.branch)?;
-    let request = rpc::statistics::GetComputeStatistics {
-        key: tenant.get_key(branch),
-    };
     let (size, compute) = tokio::join!(
         tokio::time::timeout(
             SIZE_TIMEOUT,
             read_logical_size(&controller, tenant.clone(), branch.id)
         ),
-        call_across_pause(&*controller.0, &branch.compute_host, &request, SIZE_TIMEOUT)
+        read_compute_statistics(&controller, tenant.clone(), branch.id)
     );
     Ok(Json(api::BranchStatistics {
         logical_bytes: size.ok().and_then(Result::ok),
-        compute: compute.map_err(Error::from)?,
+        compute: compute?,
     }))
 }
 
