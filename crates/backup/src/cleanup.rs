@@ -184,30 +184,36 @@ impl Backup {
         let mut ids = self.catalog.list_deleted_tenants().await?;
         ids.retain(|id| self.slots.lock().contains_tenant(*id));
         for id in ids {
-            let deleted = self.catalog.get_deleted_tenant(id).await?;
-            let cutoff = Timestamp::now() - self.options.deletion_delay;
-            let Some(deleted) = deleted.filter(|it| it.deleted_at < cutoff) else {
-                continue;
-            };
-            let record_key = format!("{TENANT_PREFIX}{}", deleted.record.name);
-            // The note precedes the replacement of the record.
-            if self.read_current_roots(id, &record_key).await?.is_some() {
-                continue;
+            if let Err(error) = self.purge_deleted_tenant(id).await {
+                crate::report_failure(format_args!("purge the deleted tenant {id}"), &error);
             }
-            self.forget_tenant(id);
-            for prefix in [SNAPSHOT_PREFIX].into_iter().chain(DATA_PREFIXES) {
-                let objects = self
-                    .destination
-                    .objects
-                    .list_objects(&format!("{prefix}/{id}"))
-                    .await?;
-                let keys = Vec::from_iter(objects.into_iter().map(|it| it.key));
-                self.destination.delete_objects(&keys).await?;
-            }
-            self.destination.wait_for_permission().await;
-            self.catalog.remove_deleted_tenant(&deleted.record).await?;
         }
         Ok(())
+    }
+
+    async fn purge_deleted_tenant(&self, id: TenantId) -> anyhow::Result<()> {
+        let deleted = self.catalog.get_deleted_tenant(id).await?;
+        let cutoff = Timestamp::now() - self.options.deletion_delay;
+        let Some(deleted) = deleted.filter(|it| it.deleted_at < cutoff) else {
+            return Ok(());
+        };
+        let record_key = format!("{TENANT_PREFIX}{}", deleted.record.name);
+        // The note precedes the replacement of the record.
+        if self.read_current_roots(id, &record_key).await?.is_some() {
+            return Ok(());
+        }
+        self.forget_tenant(id);
+        for prefix in [SNAPSHOT_PREFIX].into_iter().chain(DATA_PREFIXES) {
+            let objects = self
+                .destination
+                .objects
+                .list_objects(&format!("{prefix}/{id}"))
+                .await?;
+            let keys = Vec::from_iter(objects.into_iter().map(|it| it.key));
+            self.destination.delete_objects(&keys).await?;
+        }
+        self.destination.wait_for_permission().await;
+        Ok(self.catalog.remove_deleted_tenant(&deleted.record).await?)
     }
 }
 

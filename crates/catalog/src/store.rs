@@ -221,13 +221,30 @@ impl Catalog {
 
     /// Like `list_tenants`, but includes the tenants whose deletion is unfinished.
     pub async fn list_stored_tenants(&self) -> Result<Vec<String>, Error> {
+        self.list_names(|size| size > stored::TOMBSTONE_BYTES_MAX)
+            .await
+    }
+
+    /// Returns the names whose tenant is purged, or whose record is truncated to a tombstone's size.
+    pub async fn list_tombstones(&self) -> Result<Vec<String>, Error> {
+        self.list_names(|size| size <= stored::TOMBSTONE_BYTES_MAX)
+            .await
+    }
+
+    /// Fails with `Corrupt` if an object that the next creation of the purged tenant `name` reads is damaged.
+    pub async fn check_tombstone(&self, name: &str) -> Result<(), Error> {
+        let snapshot = self.fetch_snapshot(name).await?;
+        self.read_final_operations(name, &snapshot).await.map(drop)
+    }
+
+    async fn list_names(&self, is_size_listed: fn(u64) -> bool) -> Result<Vec<String>, Error> {
         let objects = self
             .objects
             .list_objects(stored::TENANT_PREFIX)
             .await?
             .into_iter();
         Ok(objects
-            .filter(|object| object.size > stored::TOMBSTONE_BYTES_MAX)
+            .filter(|object| is_size_listed(object.size))
             .map(|object| object.key[stored::TENANT_PREFIX.len()..].to_owned())
             .collect())
     }

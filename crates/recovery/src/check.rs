@@ -3,6 +3,7 @@
 use crate::{
     CONCURRENT_TENANTS_MAX, NodeRecords, Refusal, is_transient, log_end,
     shards::{StoredShards, read_envelope},
+    state::format_record_key,
     tenant::find_end,
 };
 use backup_protocol::{
@@ -183,7 +184,27 @@ impl Checker {
                 result => drop(result?),
             }
         }
+        for (name, key) in self.list_damaged_tombstones().await? {
+            // `check_tenant` reports the record of an inventory's tenant.
+            if key != format_record_key(&name) || !self.entries.contains_key(&name) {
+                problems.push(format!("{name}: object {key} is damaged"));
+            }
+        }
         Ok(problems)
+    }
+
+    /// Returns the names of purged tenants that no new tenant could take, each with the damaged object's key.
+    pub(crate) async fn list_damaged_tombstones(&self) -> anyhow::Result<Vec<(String, String)>> {
+        let checks = stream::iter(self.catalog.list_tombstones().await?)
+            .map(|name| async move { (self.catalog.check_tombstone(&name).await, name) });
+        let (mut results, mut damaged) = (checks.buffered(CONCURRENT_TENANTS_MAX), Vec::new());
+        while let Some((result, name)) = results.next().await {
+            match result {
+                Err(catalog::Error::Corrupt { key, .. }) => damaged.push((name, key)),
+                result => result?,
+            }
+        }
+        Ok(damaged)
     }
 
     /// Calls `handle_findings` for each of `names`, in their order.
@@ -230,7 +251,7 @@ impl Checker {
     }
 
     async fn read_record(&self, name: &str) -> anyhow::Result<Option<Arc<TenantRecord>>> {
-        let key = format!("catalog/tenants/{name}");
+        let key = format_record_key(name);
         let object = self.objects.get_object(&key).await?;
         let object = object.ok_or_else(|| Refusal::Damaged(format!("object {key} is missing")))?;
         let version = self.catalog.decode_kept_version(&key, &object.bytes)?;

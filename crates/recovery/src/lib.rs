@@ -269,6 +269,9 @@ impl Plan {
         for (name, _) in &damaged {
             state::set_record_aside(&context.objects, name).await?;
         }
+        if skips_damaged {
+            free_purged_names(&context).await?;
+        }
         report.dropped_changes = state::list_dropped_changes(&context.objects).await?;
         reset_cluster_record(&context).await?;
         state.report = Some(report.clone());
@@ -435,6 +438,19 @@ async fn abandon_purged_logs(
         .map(abandon)
         .buffer_unordered(CONCURRENT_TENANTS_MAX);
     while results.next().await.transpose()?.is_some() {}
+    Ok(())
+}
+
+/// Removes the damaged objects that keep the names of purged tenants from being used again.
+async fn free_purged_names(context: &Context) -> anyhow::Result<()> {
+    for (name, key) in context.checker.list_damaged_tombstones().await? {
+        if key == state::format_record_key(&name) {
+            // The object may be a tenant's truncated record.
+            state::set_record_aside(&context.objects, &name).await?;
+        } else {
+            context.objects.delete_object(&key).await?;
+        }
+    }
     Ok(())
 }
 

@@ -183,9 +183,13 @@ pub async fn list_dropped_changes(objects: &ObjectClient) -> anyhow::Result<Vec<
     Ok(lines)
 }
 
+pub fn format_record_key(name: &str) -> String {
+    format!("catalog/tenants/{name}")
+}
+
 /// Removes a damaged tenant from the catalog, and keeps its record and its objects.
 pub async fn set_record_aside(objects: &ObjectClient, name: &str) -> anyhow::Result<()> {
-    let key = format!("catalog/tenants/{name}");
+    let key = format_record_key(name);
     if let Some(object) = objects.get_object(&key).await? {
         let copy_key = format!("recovery/damaged/{name}");
         objects.put_object(&copy_key, object.bytes).await?;

@@ -133,6 +133,63 @@ async fn damaged_record_of_a_node_or_a_purge_is_refused_and_can_be_skipped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn damaged_tombstone_or_operation_list_is_refused_and_its_name_can_be_freed() {
+    let (cluster, main) = start_cluster().await;
+    insert_row(&main, "first").await;
+    let names = ["blog", "cart"];
+    for name in names {
+        cluster.create_tenant(name).await;
+        (cluster.run_command(&["tenant", "delete", name, "--purge"])).await;
+    }
+    wait_for_value("the purges are copied", LONG_TIMEOUT, async || {
+        let backup = connect_backup(&cluster);
+        let lists = backup.list_objects("catalog/operations").await.unwrap();
+        let tombstones = catalog::Catalog::new(&backup).list_tombstones().await;
+        (lists.len() == names.len() && tombstones.ok()? == names).then_some(())
+    })
+    .await;
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    for (prefix, index) in [("catalog/tenants", 0), ("catalog/operations", 1)] {
+        // The size that a listing shows stays the same.
+        let path = &list_files(&cluster, prefix)[index];
+        let mut bytes = std::fs::read(path).unwrap();
+        let offset = bytes.len() - 8;
+        bytes[offset..].iter_mut().for_each(|byte| *byte = !*byte);
+        std::fs::write(path, bytes).unwrap();
+        expect_refusals(&cluster, &format!("object {prefix}/{}", names[index])).await;
+    }
+    (cluster.run_command(&["recover", "--confirm", "--skip-damaged"])).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(read_rows(&main).await, "first");
+    for name in names {
+        cluster.create_tenant(name).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_record_of_a_purge_does_not_delay_the_other_purges() {
+    let builder = TestCluster::builder().with_short_timeouts();
+    let builder = builder.with_environment("BUNTING_BACKUP_DELETION_DELAY", "6s");
+    let cluster = builder.with_arguments(["--backup"]).start().await;
+    let main = cluster.create_tenant("shop").await;
+    main.connect_client().await;
+    wait_for_backup(&cluster).await;
+    let (backup, id) = (connect_backup(&cluster), &main.json["tenant_id"]);
+    let log_prefix = format!("log/{}", id.as_str().unwrap());
+    let has_log = async || !backup.list_objects(&log_prefix).await.unwrap().is_empty();
+    wait_until("the log is copied", &has_log).await;
+    // A listing has this ID first.
+    let key = format!("catalog/deleted/{}", types::TenantId(1));
+    backup.put_object(&key, "damaged".into()).await.unwrap();
+    (cluster.run_command(&["tenant", "delete", "shop", "--purge"])).await;
+    wait_for_value("the tenant is purged", LONG_TIMEOUT, async || {
+        (!has_log().await).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_node_record_is_replaced_in_the_backup_and_never_copied() {
     let (cluster, _main) = start_cluster().await;
     wait_for_backup(&cluster).await;
