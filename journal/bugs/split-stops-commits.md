@@ -1,8 +1,8 @@
-# A split from 16 to 64 shards stops commits
+# A split from 16 to 64 shards stopped commits
 
-**Found by** an independent model. Not fixed. It explains the stall that [an earlier entry](shards-read-whole-archive.md) left open.
+**Found by** an independent model. It explains the stall that [an earlier entry](shards-read-whole-archive.md) left open.
 
-**Cause.** A split fences the old shards without a flush, and each new shard replays the log from its parent's durable LSN. A shard flushes at
+**Cause.** A split fenced the old shards without a flush, and each new shard replays the log from its parent's durable LSN. A shard flushes at
 64 MiB of its own versions or after `--flush-interval`, 5 minutes, so the unflushed log grows with the shard count. One page node's shards ingested
 10 GB of log positions in the 15 s after a split. Reads wait for that.
 
@@ -21,4 +21,19 @@ a load average of 100 to 175. The first used a slightly earlier build. Every cop
 `ReadArchivedRecords`. A log node splits archived objects at a nice value of 10, and discards a split whose caller has timed out, so saturated
 cores are the probable cause of those timeouts.
 
-**Possible fix, untried.** Flush the open branches of the old shards just before the catalog's change.
+**Fix.** Before a manual or automatic split, the controller flushes each open branch of each old shard through its ingested LSN, and repeats that once
+for the log that arrived meanwhile. After 10 s or a failure it logs a warning and splits anyway. Page nodes of earlier releases know both requests.
+The second round's own gain was not measured.
+
+| Debug builds, one run each, no page node erased | Without the flush | With it |
+|---|---|---|
+| Log positions replayed by 4 new shards after 8.4 MB of log | 33.6 MB | 0 |
+| 16 to 64 shards as above: log positions ingested in the next 20 s, by all shards and standbys | 32.4 GB, for 67 MB of new log | 5.7 GB, for 39 MB |
+| The same, less 128 times the new log | 23.9 GB | 0.7 GB |
+| Duration of the command | 0.2 s | 1.2 s |
+| Slowest copy | 2.3 s | 0.8 s |
+
+The stall of 15 s did not recur in either run: the slowest 5 s around the split had 4,071 and 3,432 commits a second. Other work loaded the machine
+unevenly, so only the counts compare.
+
+**Tests.** `new_shards_do_not_replay_the_log_from_before_the_split` and `split_succeeds_while_no_layer_can_be_uploaded`.
