@@ -22,6 +22,6 @@ The three omitted fields are compared for children that keep their parent. A dif
 - Comparing every entry of the affected tables before the commit. An undo changes other entries on purpose: a later partition follows its parent's conversion, and a restored one gets later columns. Each would need an exception.
 - Reversing the two commands. PostgreSQL cannot detach an index, so the parent's would have to be built again. A child's check keeps its `coninhcount` after `ONLY`, and a second merge would raise it.
 
-**Open.** A restored partition's index is attached to its parent's, also if it was not before. A refusal would withhold the partition's rows for a link that its owner was about to make.
+A restored partition's unattached index is [a bug of its own](undo-attaches-index-of-partition.md).
 
 **Test.** `a_child_keeps_its_own_definitions.scenario`.

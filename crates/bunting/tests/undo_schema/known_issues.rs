@@ -1,7 +1,6 @@
 //! Expected failures. `docs/known-issues.md` describes each.
 
 use crate::{run_target_commits, run_transactions, run_undo};
-use test_cluster::undo::dump_branch;
 use test_cluster::{TestCluster, query_i64, query_rows, wait_until};
 
 #[tokio::test]
@@ -78,26 +77,4 @@ async fn a_foreign_key_that_changed_its_schema_causes_no_conflict() {
     run_transactions(&main, "UPDATE items SET id = 3 WHERE id = 2").await;
     let result = run_undo(&cluster, &undo, &["--apply"]).await;
     assert!(result.is_ok(), "known issue: {result:?}");
-}
-
-/// Each line of `tables` and of `mistake` is one transaction.
-async fn check_exact_undo(tables: &str, mistake: &str) {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    run_transactions(&main, tables).await;
-    let expected = dump_branch(&main).await;
-    let undo = run_target_commits(&main, mistake).await;
-    let result = run_undo(&cluster, &undo, &["--apply"]).await;
-    assert!(result.is_ok(), "known issue: {result:?}");
-    let is_equal = dump_branch(&main).await == expected;
-    assert!(is_equal, "known issue: the definitions differ");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the definitions differ")]
-async fn a_restored_partition_keeps_its_index_unattached() {
-    let tables = "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE one PARTITION OF t FOR VALUES IN (1)
-        CREATE TABLE rest PARTITION OF t DEFAULT; CREATE INDEX parent_index ON ONLY t (id); CREATE INDEX child_index ON rest (id)";
-    let mistake = "DROP TABLE rest";
-    check_exact_undo(tables, mistake).await;
 }

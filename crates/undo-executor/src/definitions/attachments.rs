@@ -14,7 +14,7 @@ use undo_facts::rewrites::{find_relation, list_rewrites, list_rewritten_columns}
 use undo_facts::sessions::{Snapshots, open_session};
 use undo_facts::tables::LIST_PARTITIONS;
 use undo_plan::Result;
-use undo_plan::refusals::report_conflict;
+use undo_plan::refusals::{refuse_reversal, report_conflict};
 
 /// Returns one of the columns `numbers` that a later `ALTER TYPE` may have converted. That rewrites each
 /// table below the parent, so one table that exists throughout decides it.
@@ -86,6 +86,24 @@ async fn find_changed_column(
     find_converted_column(parent, now, snapshots, &altered).await
 }
 
+/// `ATTACH PARTITION` attaches or builds an index for each of the parent's, and no command detaches one. An index that
+/// has become valid since needs that of every partition, like one that was added since.
+async fn check_incomplete_indexes(parent: &Parent, now: &Session, name: &str) -> Result<()> {
+    let query = "SELECT indexrelid::regclass::text FROM pg_index \
+                 WHERE indrelid = $1 AND indexrelid = ANY ($2) AND NOT indisvalid ORDER BY 1";
+    let indexes: Vec<String> = now
+        .query_values(query, &[&parent.oid, &parent.incomplete_index_oids])
+        .await?;
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let indexes = indexes.join(", ");
+    Err(refuse_reversal(format!(
+        "the drop or detachment of a partition of {name} that had no index attached to {indexes}, because it would get one. \
+         Drop {indexes}, which is not valid yet, and create it again after the undo"
+    )))
+}
+
 pub(crate) async fn check_attachments(
     reversal: &SchemaReversal,
     transaction: &mut Transaction<'_>,
@@ -104,6 +122,7 @@ pub(crate) async fn check_attachments(
         session
             .run_statements(&format!("LOCK ONLY {name} IN ACCESS SHARE MODE"))
             .await?;
+        check_incomplete_indexes(parent, session, &name).await?;
         if let Some(column) = find_changed_column(parent, session, snapshots).await? {
             transaction.is_refused = true;
             return Err(report_conflict(format!(

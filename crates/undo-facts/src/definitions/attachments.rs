@@ -14,12 +14,21 @@ const LIST_INHERITED_KEYS: &str = "
 SELECT k.tableoid::int8 AS class, k.oid::int8, 0 AS sub FROM pg_constraint k JOIN pg_constraint parent ON parent.oid = k.conparentid
 WHERE k.contype = 'f' AND k.conrelid = ANY ($1) AND parent.conrelid <> k.conrelid ORDER BY k.oid";
 
+/// The indexes of the partitioned table $1 that lack a valid index of one of its partitions $2. Only an invalid one can.
+const LIST_INCOMPLETE_INDEXES: &str = "
+SELECT indexrelid FROM pg_index parent JOIN pg_class c ON c.oid = indexrelid
+WHERE indrelid = $1 AND relkind = 'I' AND NOT indisvalid AND NOT $2::oid[] <@ ARRAY(
+  SELECT child.indrelid FROM pg_inherits JOIN pg_index child ON child.indexrelid = inhrelid
+  WHERE inhparent = parent.indexrelid AND child.indisvalid)";
+
 pub struct Parent {
     pub oid: u32,
     /// Before the step.
     pub columns: Vec<Column>,
     /// Those of its children that the step has detached or dropped.
     child_oids: Vec<u32>,
+    /// Those of its indexes that did not cover one of `child_oids` before the step.
+    pub incomplete_index_oids: Vec<u32>,
     pub step_end: Cut,
 }
 
@@ -51,10 +60,14 @@ impl SchemaReversal {
             let columns = list_columns(before, oid).await?;
             let query =
                 "SELECT inhrelid FROM pg_inherits WHERE inhrelid = ANY ($1) AND inhparent = $2";
+            let child_oids: Vec<u32> = before.query_values(query, &[&child_oids, &oid]).await?;
             self.parents.push(Parent {
                 oid,
                 columns,
-                child_oids: before.query_values(query, &[&child_oids, &oid]).await?,
+                incomplete_index_oids: before
+                    .query_values(LIST_INCOMPLETE_INDEXES, &[&oid, &child_oids])
+                    .await?,
+                child_oids,
                 step_end,
             });
         }
