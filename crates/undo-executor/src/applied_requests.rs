@@ -26,6 +26,17 @@ pub async fn read_applied_result(
     Ok(entries.pop().map(|entry| entry.result))
 }
 
+/// Returns whether an undo with `operation_id` has committed. The database need not have a ledger.
+pub async fn is_request_applied(session: &Session, operation_id: u64) -> Result<bool> {
+    let query = format!("SELECT pg_catalog.to_regclass('{LEDGER}') IS NOT NULL");
+    if !session.query_values::<bool>(&query, &[]).await?[0] {
+        return Ok(false);
+    }
+    let query =
+        format!("SELECT EXISTS (SELECT FROM {ENTRIES} entry WHERE request_id = '{operation_id}')");
+    Ok(session.query_values(&query, &[]).await?[0])
+}
+
 /// Must run in the undo's transaction. Omits `conflicts`, whose keys not every reader of the ledger may see.
 pub(crate) async fn record_applied_result(
     session: &Session,

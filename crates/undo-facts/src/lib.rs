@@ -80,13 +80,22 @@ pub async fn read_facts(
     drop(other_pools);
     if options.separates_inserts()
         && let Some(query) = select_joining_undo(&steps, &reader.facts.masked_columns)
-        && now.query_values::<bool>(&query, &[]).await?[0]
     {
-        return Err(refuse_reversal(
-            "these commits again, because an earlier release has applied this --column undo, and its record omits the rows \
-             that they inserted and updated. Undo the remaining updates with --commit"
-                .to_owned(),
-        ));
+        if !options.excludes_earlier_workers {
+            return Err(refuse_reversal(
+                "these commits with --column before the cluster has format version 4, because they inserted and updated a row, \
+                 and release 0.2.0 would not recognize a repetition. Upgrade the nodes that `bunting node list` names, \
+                 or undo the updates with --commit"
+                    .to_owned(),
+            ));
+        }
+        if now.query_values::<bool>(&query, &[]).await?[0] {
+            return Err(refuse_reversal(
+                "these commits again, because an earlier release has applied this --column undo, and its record omits the rows \
+                 that they inserted and updated. Undo the remaining updates with --commit"
+                    .to_owned(),
+            ));
+        }
     }
     let mut ledger = Ledger::new(&steps, &reader.facts.masked_columns);
     if options.has_column_filter() {

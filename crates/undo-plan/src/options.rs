@@ -28,6 +28,9 @@ pub struct Options {
     pub earlier_operation_id: Option<u64>,
     /// A controller of format version 2 may read the ledger.
     pub packs_ledger: bool,
+    /// The cluster has format version 4, so no worker of release 0.2.0 can get a repetition. That release's controller omits it.
+    #[serde(default)]
+    pub excludes_earlier_workers: bool,
 }
 
 impl Options {

@@ -10,6 +10,7 @@ mod snapshots;
 mod undo;
 
 pub use rpc::ingress::WORKER_COMMAND;
+pub use undo_executor::applied_requests::is_request_applied;
 
 use branch::Branch;
 use messages::{Job, Task};

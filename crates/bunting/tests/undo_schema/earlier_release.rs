@@ -74,7 +74,6 @@ async fn each_controller_of_an_upgrade_reads_the_entries_of_the_other() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the repetition has changed a row")]
 async fn a_host_of_the_previous_release_recognizes_a_keyed_undo_of_the_earliest() {
     let mut cluster = TestCluster::builder().start_earlier_release().await;
     let main = cluster.create_tenant("shop").await;
@@ -107,9 +106,36 @@ async fn a_host_of_the_previous_release_recognizes_a_keyed_undo_of_the_earliest(
     cluster.set_binary(get_binary_path());
     cluster.restart_node("controller-1").await;
     send_undo(&cluster).await;
-    assert_eq!(
-        read_rows(&main, "TABLE users").await,
-        "2",
-        "known issue: the repetition has changed a row"
-    );
+    assert_eq!(read_rows(&main, "TABLE users").await, "2");
+}
+
+#[tokio::test]
+async fn a_column_undo_of_inserted_rows_is_refused_while_the_previous_release_can_repeat_it() {
+    let builder = TestCluster::builder();
+    let mut cluster = builder.start_with_binary(get_previous_binary_path()).await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.set_binary(get_binary_path());
+    cluster.restart_node("compute-1").await;
+    main.wait_for_connection().await;
+    run_transactions(&main, "CREATE TABLE t (id int PRIMARY KEY, iban text)").await;
+    let mistake = "INSERT INTO t VALUES (1, 'A')\nUPDATE t SET iban = NULL";
+    let undo = run_target_commits(&main, mistake).await;
+    let flags = ["--apply", "--table=t", "--column=iban"];
+    let wait_for_refusal = async || {
+        test_cluster::wait_until("the undo is refused", async || {
+            let failure = run_undo(&cluster, &undo, &flags).await.unwrap_err();
+            failure.get_message().contains("format version 4")
+        })
+        .await;
+    };
+    wait_for_refusal().await;
+    cluster.restart_node("controller-1").await;
+    wait_for_refusal().await;
+
+    cluster.upgrade_all_nodes().await;
+    test_cluster::wait_until("the undo succeeds", async || {
+        run_undo(&cluster, &undo, &flags).await.is_ok()
+    })
+    .await;
+    assert_eq!(read_rows(&main, "TABLE t").await, "1|A");
 }

@@ -6,17 +6,21 @@ use super::{
     error::HttpResult,
     extract::{Body, Idempotency, TenantPath, check_branch_name},
 };
-use crate::{history_leases::HistoryLease, jobs::JobContext};
+use crate::{Controller, history_leases::HistoryLease, jobs::JobContext};
 use api::time::parse_time;
 use axum::response::Response;
-use catalog::{HistoryStart, Refusal};
+use catalog::{Authority, HistoryStart, Refusal, TenantRecord};
 use control_protocol::ClusterView;
 use control_protocol::error::{Error, Result};
+use rpc::ingress::ServiceSetup;
+use std::{sync::Arc, time::Duration};
 use types::changes::{CommitSelection, SessionFilter};
 use types::names::DEFAULT_DATABASE;
-use types::{CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
+use types::{BranchId, CLOCK_SKEW_MAX, FormatVersion, Lsn, Timestamp};
 use undo_worker::messages::{Options, Task, UndoTask};
 use utoipa_axum::routes;
+
+const LEDGER_READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(undo_commits))
@@ -88,7 +92,25 @@ async fn undo_commits(
             .await?;
     }
     let earlier_operation = idempotency.derive_earlier_operation(&body);
-    let packs_ledger = controller.get_format_version() < FormatVersion::V3;
+    let format_version = controller.get_format_version();
+    let mut operation = request.operation;
+    // Only the ledger has this request's ID, and a worker of release 0.2.0 looks for one ID there.
+    if is_repeatable
+        && request.expected.branch.is_some()
+        && format_version == FormatVersion::V3
+        && let Some(earlier) = earlier_operation
+        && is_in_ledger(
+            &controller,
+            &tenant,
+            branch,
+            request.authority,
+            database,
+            earlier.0,
+        )
+        .await?
+    {
+        operation = earlier;
+    }
     let task = UndoTask {
         tenant_name: tenant.name.clone(),
         branch_name: tenant.get_live_branch(branch)?.name.clone(),
@@ -113,15 +135,45 @@ async fn undo_commits(
             merges_columns: body.merge_columns,
             skips_conflicts: body.skip_conflicts,
             conflict_count_max: body.conflict_count_max,
-            operation_id: is_repeatable.then_some(request.operation.0),
+            operation_id: is_repeatable.then_some(operation.0),
             earlier_operation_id: earlier_operation.filter(|_| is_repeatable).map(|it| it.0),
-            packs_ledger,
+            packs_ledger: format_version < FormatVersion::V3,
+            excludes_earlier_workers: format_version >= FormatVersion::V4,
         },
         mode: body.mode,
     };
     let lease = HistoryLease::acquire(&controller.0, tenant.id).await;
     let context = JobContext::new(controller.0, tenant, &request, Some(lease));
     Ok(stream_job(context, branch, Task::Undo(task.into())).await?)
+}
+
+async fn is_in_ledger(
+    controller: &Controller,
+    tenant: &Arc<TenantRecord>,
+    branch: BranchId,
+    authority: Authority,
+    database: &str,
+    operation_id: u64,
+) -> Result<bool> {
+    let setup = ServiceSetup {
+        database: database.to_owned(),
+        statements: String::new(),
+    };
+    let read = async {
+        let service = controller
+            .open_live_database(tenant, branch, authority, &setup)
+            .await?;
+        let session = service.open_session().await?;
+        Ok::<_, Error>(undo_worker::is_request_applied(&session, operation_id).await?)
+    };
+    match tokio::time::timeout(LEDGER_READ_TIMEOUT, read).await {
+        // A missing database has no ledger. The worker explains that error.
+        Ok(Err(error)) if error.0.code == api::ErrorCode::NotFound => Ok(false),
+        Ok(result) => result,
+        Err(_) => Err(Error::new_unavailable(format!(
+            "the record of earlier undos in database {database:?} was not read within {LEDGER_READ_TIMEOUT:?}"
+        ))),
+    }
 }
 
 fn check_history_start(start: HistoryStart, selection: &CommitSelection) -> Result<()> {
