@@ -242,6 +242,7 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         http::serve_api(controller.clone(), listener, tls).await
     };
     tokio::try_join!(background, api, dns::serve_zone(controller.clone()))?;
+    node.record_last_heartbeat().await;
     Ok(())
 }
 

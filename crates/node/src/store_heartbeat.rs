@@ -3,12 +3,12 @@
 //! The controllers extend a chain of heartbeats in the store, and each node with state keeps the last one on its
 //! disk. Chains are keyed by the store's ID, because a URL can serve another cluster's bucket at any time.
 
-use crate::{Role, StoreId, heartbeat_history::HeartbeatChain, store_claim};
+use crate::{Node, Role, StoreId, heartbeat_history::HeartbeatChain, store_claim};
 use anyhow::bail;
 use boot_clock::BootInstant;
 use object_client::{CasOutcome, ObjectClient, Version};
 use std::{collections::BTreeMap, path::Path, time::Duration};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use types::envelope::Format;
 
 const KEY: &str = "heartbeat";
@@ -20,7 +20,11 @@ const FORMAT: Format = Format {
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A controller that has stored no heartbeat for this long may continue a backup, so it starts an epoch.
 const EPOCH_TIMEOUT: Duration = Duration::from_secs(20);
+const LAST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Asks for a heartbeat before the interval ends, and is answered once one is recorded.
+pub type HeartbeatRequest = oneshot::Sender<()>;
 type Chains = BTreeMap<StoreId, HeartbeatChain>;
 
 #[derive(Debug)]
@@ -85,19 +89,45 @@ pub async fn check_heartbeat(
     Ok((chains, version))
 }
 
+impl Node {
+    /// A controller calls this after its last change of the catalog, so that it refuses a copy from before that change.
+    pub async fn record_last_heartbeat(&self) {
+        if self.get_store_id().is_none() {
+            return;
+        }
+        let (request, response) = oneshot::channel();
+        // A failure drops `request`, which `response` reports.
+        let _ = self.store_gates.heartbeat_requests.send(request);
+        let result = tokio::time::timeout(LAST_HEARTBEAT_TIMEOUT, response).await;
+        if !matches!(result, Ok(Ok(()))) {
+            tracing::warn!(
+                "stopping without a last heartbeat, so a copy of the bucket that lacks the last catalog changes would not be refused"
+            );
+        }
+    }
+}
+
 /// Returns only if a backup has replaced the store.
 pub async fn track_heartbeats(
     objects: &ObjectClient,
     path: &Path,
     role: Role,
     id_receiver: watch::Receiver<Option<StoreId>>,
+    mut requests: mpsc::UnboundedReceiver<HeartbeatRequest>,
 ) -> anyhow::Result<()> {
     let store_id = wait_for_store_id(id_receiver).await;
     let mut recorded_at: Option<BootInstant> = None;
+    let mut request: Option<HeartbeatRequest> = None;
     loop {
         let starts_epoch = recorded_at.is_none_or(|time| time.elapsed() > EPOCH_TIMEOUT);
         match record_heartbeat(objects, path, role, store_id, starts_epoch).await {
-            Ok(()) => recorded_at = Some(BootInstant::now()),
+            Ok(()) => {
+                recorded_at = Some(BootInstant::now());
+                if let Some(request) = request.take() {
+                    // The caller's timeout may have expired.
+                    let _ = request.send(());
+                }
+            }
             Err(error)
                 if error
                     .downcast_ref()
@@ -107,7 +137,14 @@ pub async fn track_heartbeats(
             }
             Err(error) => tracing::debug!("cannot store a heartbeat: {error:#}"),
         }
-        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        if request.is_some() {
+            tokio::time::sleep(REQUEST_RETRY_DELAY).await;
+            continue;
+        }
+        request = tokio::select! {
+            Some(request) = requests.recv() => Some(request),
+            () = tokio::time::sleep(HEARTBEAT_INTERVAL) => None,
+        };
     }
 }
 

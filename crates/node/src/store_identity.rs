@@ -9,7 +9,7 @@ use crate::{
     Role, format_upgrade,
     identity_object::{Identity, OutdatedProgram, RecoveredStore, StoreId, read_identity},
     store_claim::StoreClaim,
-    store_heartbeat::{check_heartbeat, track_heartbeats},
+    store_heartbeat::{HeartbeatRequest, check_heartbeat, track_heartbeats},
     store_probe::{Evidence, StoreProber},
 };
 use anyhow::{Context, bail, ensure};
@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::watch,
+    sync::{mpsc, watch},
     time::{Instant, sleep},
 };
 use types::{ClusterFormat, FormatVersion, envelope::Format};
@@ -89,6 +89,7 @@ pub struct StoreGates {
     pub is_confirmed: watch::Sender<bool>,
     /// A log node accepts a new location only once it has set this, and the check has passed.
     pub copy_check: watch::Sender<Option<CopyCheck>>,
+    pub heartbeat_requests: mpsc::UnboundedSender<HeartbeatRequest>,
     request_gate: watch::Sender<bool>,
     write_gate: watch::Sender<bool>,
 }
@@ -168,11 +169,13 @@ pub fn connect_store(
     let (gated_objects, write_gate) = probe_objects.with_write_gate();
     // The same flags may reach another store. Only a log node discards data because it has uploaded it.
     request_gate.send_replace(known_id.is_some() && role != Role::LogNode);
+    let (heartbeat_requests, request_receiver) = mpsc::unbounded_channel();
     let gates = StoreGates {
         probe_objects,
         is_suspended: watch::Sender::new(false),
         is_confirmed: watch::Sender::new(known_id.is_some()),
         copy_check: watch::Sender::new(None),
+        heartbeat_requests,
         request_gate,
         write_gate,
     };
@@ -187,7 +190,7 @@ pub fn connect_store(
         if role == Role::Proxy {
             return Ok(());
         }
-        track_heartbeats(&objects, &heartbeat_path, role, receiver).await
+        track_heartbeats(&objects, &heartbeat_path, role, receiver, request_receiver).await
     };
     let verification = Verification {
         gates: gates.clone(),

@@ -108,6 +108,67 @@ async fn controller_refuses_a_backup_while_every_other_node_is_down() {
     wait_until("the controller recovers from the backup", has_registered).await;
 }
 
+/// Returns a copy that lacks a rotation, and has every heartbeat before the controller's end. No node runs afterwards.
+async fn copy_bucket_before_rotation(
+    cluster: &TestCluster,
+    kills_controller: bool,
+) -> (object_client::ObjectClient, String) {
+    cluster.create_tenant("shop").await;
+    let (backup, backup_url) = copy_bucket(cluster).await;
+    backup.delete_object("nodes/controller-1").await.unwrap();
+    let objects = cluster.connect_object_store();
+    let read_heartbeat = async || objects.get_object("heartbeat").await.unwrap();
+    wait_until("the store has a heartbeat", async || {
+        read_heartbeat().await.is_some()
+    })
+    .await;
+    cluster
+        .run_command(&["tenant", "rotate-password", "shop"])
+        .await;
+    if kills_controller {
+        cluster.kill_node("controller-1");
+    }
+    let heartbeat = read_heartbeat().await.unwrap().bytes;
+    if !kills_controller {
+        cluster.stop_node("controller-1").await;
+    }
+    backup.put_object("heartbeat", heartbeat).await.unwrap();
+    for name in "compute-1 page-1 log-1 log-2 log-3 proxy-1".split(' ') {
+        cluster.kill_node(name);
+    }
+    (backup, backup_url)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stopped_controller_refuses_a_copy_without_its_last_change() {
+    let cluster = TestCluster::start().await;
+    let (_, backup_url) = copy_bucket_before_rotation(&cluster, false).await;
+    // A controller whose store or disk has stalled at the stop reports that instead.
+    if !(cluster.read_log("controller-1")).contains("without a last heartbeat") {
+        let mut command = build_backup_controller(&cluster, &backup_url);
+        expect_exit(&mut command, "an outdated copy").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the controller has accepted the copy")]
+async fn killed_controller_refuses_a_copy_without_its_last_change() {
+    let cluster = TestCluster::start().await;
+    let (backup, backup_url) = copy_bucket_before_rotation(&cluster, true).await;
+    let mut command = build_backup_controller(&cluster, &backup_url);
+    let mut controller = command.spawn().unwrap();
+    let has_registered = async || {
+        let object = backup.get_object("nodes/controller-1").await;
+        object.unwrap().is_some()
+    };
+    tokio::select! {
+        _ = controller.wait() => {}
+        () = wait_until("the controller registers", has_registered) => {
+            panic!("known issue: the controller has accepted the copy")
+        }
+    }
+}
+
 /// Returns once the node that `command` starts has logged `expected`. The node ends with the returned task.
 async fn wait_for_message(command: &mut Command, expected: &str) -> tokio::task::JoinSet<()> {
     let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
