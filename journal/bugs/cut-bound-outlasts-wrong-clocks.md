@@ -27,5 +27,8 @@ The simulated log has no checkpoint records, so the simulation never ignores a b
 
 **Still open.** A writer whose own clock is right can outlast the wrong ones. Its commits look like late ones, and stay hidden until a later writer commits before the bound's time. So do commits of the bound's last second.
 
+**Left to try.** The log nodes record their own time of each commit's arrival. A late commit arrives after the bound's time, and one under corrected clocks before it, whichever writer made it.
+That changes the formats of the journal and the archive, and was not built.
+
 **Tests.** `instant_that_wrong_clocks_took_for_past_limits_no_later_restore` and `restore_is_exact_after_an_instant_was_opened_with_clocks_ahead`.
 `restore_is_exact_if_the_writer_has_outlasted_clocks_that_were_ahead` is expected to fail.

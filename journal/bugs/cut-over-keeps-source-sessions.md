@@ -15,7 +15,11 @@
 
 **Cost.** The source's readers reconnect once. The tests of the tables' guards now use a new session that overrides the default.
 
-**Still open.** A session that asks for `READ WRITE`, or that the role may not end, or whose statement commits between the last check and its end. Without a superuser, PostgreSQL has no further guard.
+**Still open.** A session that asks for `READ WRITE`, or that the role may not end, or whose statement commits between the last check and its end.
+Without a superuser, no fix is possible while the source stays readable: a table's owner can disable its triggers and drop its constraints, and PostgreSQL has no further guard.
+
+**Left to try.** If the role in `--from` is a superuser, an event trigger on `ddl_command_start` can refuse DDL from the write stop on, and with it `DISABLE TRIGGER`. Each statement of the cut-over
+and of `--abandon` would need its exemption, and the sequences' stop must not count it as the application's. It was not built.
 
 **Tests.** `source_admits_no_deletion_of_an_open_session_that_disables_triggers`, which was an expected failure.
 `source_admits_no_deletion_of_a_read_write_session_that_disables_triggers` is expected to fail.

@@ -9,6 +9,7 @@ A failure or `--abandon` restores it, and so does a later import of that source 
 
 The first design narrowed every sequence. An audit event trigger that draws a key would then have refused all DDL, including the `ALTER SEQUENCE` that resumes.
 With an event trigger, the sequences therefore jump to their existing limits, which needs no DDL to reverse. An application's `setval` can move them from there.
+Left to try for a superuser: narrow them too, and suppress the event triggers with `session_replication_role`, as [the stop of large objects](source-15-writes-large-objects.md) does.
 
 | Rejected | Why |
 |---|---|

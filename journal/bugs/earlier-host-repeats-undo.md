@@ -19,6 +19,6 @@ An upgraded worker refuses a `--column` undo of commits that inserted and update
 
 **Cost.** Until the upgrade ends, one more session for each keyed undo with `Bunting-Branch-Id`, and that refusal, also if the inserted and updated row is in an unselected table.
 
-**No fix is possible** for a keyed undo of c1fd502 that a controller of 0.2.0 gives to a host of 0.2.0. No program of this release takes part in either request.
+**No fix is possible** for a keyed undo of c1fd502 that a controller of 0.2.0 gives to a host of 0.2.0. No program of this release takes part in either request, so `docs/upgrades.md` gives the order.
 
 **Tests.** `a_host_of_the_previous_release_recognizes_a_keyed_undo_of_the_earliest`, which was an expected failure, and `a_column_undo_of_inserted_rows_is_refused_while_the_previous_release_can_repeat_it`.

@@ -12,8 +12,12 @@ The functions of an extension that is newer than its package then fail, and with
 Restricting placement: the controller does not know a branch's extensions.
 
 **Not covered.** Data that a newer library wrote before `ALTER EXTENSION ... UPDATE`, because the catalog does not record that library.
-`data_of_a_newer_package_is_not_misread_before_the_extension_is_updated` is its expected failure, with a made-up package. A fix was considered and not built: a commit could record
-the package's version. But nothing says whether two versions differ in their format, so each failover to a host that a rolling upgrade has not reached would disable the extension.
+`data_of_a_newer_package_is_not_misread_before_the_extension_is_updated` is its expected failure, with a made-up package.
+
+**Left to try.** Nothing was built for that case. Before a writer starts on a host with a newer package, the controller records that version in the branch's record, which copies inherit.
+The compute gets the recorded versions, and the check above refuses an extension whose package is older. Nothing says whether two versions differ in their format, so that needs two more parts:
+placement must prefer hosts with the recorded versions, or each failover during a rolling package upgrade disables the extension, and a command must lower them after a package is withdrawn.
+A record inside the database is the smaller change, but undo, `history` and `pg_dump` would take it for the tenant's DDL, and an aborted transaction would leave index entries without it.
 
 **Cost.** One scan of `pg_extension` in such a session. The refusal also hits an older package that happens to be compatible.
 

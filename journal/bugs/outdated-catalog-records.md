@@ -17,7 +17,9 @@ That left a controller that had not read the newer tenant record. A higher term 
 move also causes one. So each write now copies its version to `catalog-versions/NAME` in the background, and each read compares the two.
 
 **Still open.** A version whose copy was not stored, as if its controller ends within a second of the write, or cannot be read within 0.5 s of the record.
-Requiring the copy would add a write to each restore's latency, and make a tenant depend on a second partition of the store.
+
+**Left to try.** Store the copy before a change is acknowledged, and fail a read whose copy is unavailable. That adds a write to each restore's latency, makes a tenant depend on a second partition of the store, and was not built.
+Versions that follow the clock, as the cluster record's do, are no fix: nodes would then accept the record's outdated log members and generations.
 
 **Cost.** A concurrent GET for each read of a record, and a GET and a PUT after each write. A backup of a running cluster can hold a copy
 that is newer than its record, so a recovery deletes the copies.

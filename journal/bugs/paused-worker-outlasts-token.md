@@ -12,5 +12,6 @@
 
 **Still open.** A pause of PostgreSQL after that comparison, or of the controller between its read of the record and its note of that time. Every comparison with a clock has a last instruction after it, so only a fence closes the first,
 and that would end the branch's sessions at every revocation. Dating the evidence from the read's start would close the second, but no token could then commit an undo while the store takes over 0.5 s.
+Both are left to try, and neither was built.
 
 **Tests.** `pause_after_the_check_repeats_it`. `pause_within_the_commit_repeats_the_check` is expected to fail.

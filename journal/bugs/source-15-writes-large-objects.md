@@ -19,5 +19,6 @@ Only the first was tried. A comment on the import's schema lists the revoked fun
 The statements suppress event triggers, which may need a stopped sequence. They are omitted if such a trigger is enabled for replicas.
 
 **Open.** A superuser's session, a role with a grant of its own, and every session if the role in `--from` is no superuser, as on hosted servers and branches.
+No fix is possible for the first and the last: a superuser ignores privileges, and no option above works without one. Revoking and restoring the roles' own grants is left to try.
 
 **Test.** `cut_over_of_a_superuser_stops_large_objects_until_it_is_abandoned`.

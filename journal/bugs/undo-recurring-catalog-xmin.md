@@ -14,6 +14,6 @@
 
 **Not fixed.** A table or a large object is identified by its OID and an `xmin`, so both must recur for one object. Only the log can exclude that for a table whose bits have recurred.
 At 15,000 commits a second that is 30% of the tables after a day (computed), and each of their undos would scan the change index from the commits to the head, which a plain undo never does.
-That was not built. Comparing `ctid` too only makes the collision rarer, and refuses after a `VACUUM FULL` of the catalog. `diff --sql` also still compares a column's `xmin` with that of its table, if only one branch created that.
+That fix is left to try. Comparing `ctid` too only makes the collision rarer, and refuses after a `VACUUM FULL` of the catalog. `diff --sql` also still compares a column's `xmin` with that of its table, if only one branch created that.
 
 **Tests.** `counters::a_reused_id_hides_no_catalog_change`, whose case `table-oid-and-xid` is an expected failure, and `diff::a_script_is_refused_after_a_conversion_with_the_xmin_of_its_column`.
