@@ -14,9 +14,9 @@ pub fn install_hooks() {
     }
 }
 
-unsafe extern "C" fn finish_analysis(_: *mut ParseState, _: *mut Query, _: *mut JumbleState) {
-    // SAFETY: this hook may raise an error.
-    unsafe { commit::deliver_deferred_cancel() }
+unsafe extern "C" fn finish_analysis(_: *mut ParseState, query: *mut Query, _: *mut JumbleState) {
+    // SAFETY: the query is PostgreSQL's, and this hook may raise an error.
+    unsafe { commit::deliver_deferred_cancel((*query).utilityStmt) }
 }
 
 unsafe extern "C" fn restrict_scans(
@@ -64,7 +64,7 @@ unsafe extern "C" fn run_executor(
         crate::unlogged::rewrite_destination((*query).dest);
         commit::install_row_size_checks();
         prefetch::track_query(query, || {
-            commit::deliver_deferred_cancel();
+            commit::deliver_deferred_cancel(std::ptr::null_mut());
             commit::record_plan(query);
             commit::pace_if_unlocked();
             commit::pace_rows((*query).dest);

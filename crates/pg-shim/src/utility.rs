@@ -27,7 +27,7 @@ unsafe extern "C" fn process_utility(
     crate::commit::record_utility_command();
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
-        crate::commit::deliver_deferred_cancel();
+        crate::commit::deliver_deferred_cancel((*statement).utilityStmt);
         crate::decoding::record_command((*(*statement).utilityStmt).type_);
         self_test::run_if_requested(statement, text);
         let statement = crate::unlogged::prepare_command(statement, text);

@@ -86,6 +86,11 @@ impl MessageReader {
         &body[..header.body_length.min(body.len())]
     }
 
+    /// Whether `read_item` has yet to reach the end of a passed or skipped message.
+    pub fn is_inside_message(&self) -> bool {
+        self.remaining_length > 0
+    }
+
     /// Whether the rest of a passed message has yet to be returned.
     pub fn is_passing(&self) -> bool {
         self.remaining_length > 0 && !self.is_skipping

@@ -127,6 +127,35 @@ async fn cancel_request_in_a_short_stall_reaches_its_statement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn cancel_request_in_a_short_stall_leaves_a_pipelined_statement_in_its_transaction() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    let schema = "CREATE TABLE orders AS SELECT 1 AS id";
+    client.batch_execute(schema).await.unwrap();
+    cluster.kill_node("log-1");
+    cluster.pause_node("log-2");
+    // Outlasts the read lease.
+    sleep(Duration::from_secs(1)).await;
+    let cancel = async {
+        sleep(Duration::from_secs(1)).await;
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        cluster.resume_node("log-2");
+    };
+    // The client sends all requests before the first response. Any of them may fail, and a longer stall ends the session.
+    let _results = tokio::join!(
+        biased;
+        client.batch_execute("BEGIN"),
+        client.batch_execute("DELETE FROM orders"),
+        client.batch_execute("ROLLBACK"),
+        cancel
+    );
+    let observer = main.wait_for_connection().await;
+    assert_eq!(query_i64(&observer, "SELECT count(*) FROM orders").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn completed_cancel_request_reaches_no_later_statement_after_a_pause_of_the_host() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;

@@ -15,7 +15,7 @@ use pool_protocol::{
 use rpc::Stream;
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     sync::{Mutex, Notify},
 };
 
@@ -26,6 +26,8 @@ const BACKEND_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// A client that has disconnected by then loses its place in the queue. A shorter wait changes nothing: like a
 /// direct session, the pool runs a request whose client does not wait for the reply.
 const DISCONNECT_CHECK_DELAY: Duration = Duration::from_secs(1);
+/// For reading the input that a client has already sent.
+const PIPELINE_READ_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// What a client's cancel request acts on.
 #[derive(Default)]
@@ -94,7 +96,7 @@ impl Relay<'_> {
     ) -> Result<std::convert::Infallible, End> {
         let mut attachment_count = 0;
         loop {
-            self.wait_for_request().await?;
+            wait_for_request(self.stream, &mut self.reader).await?;
             if let Some(mut lease) = self.wait_for_backend().await? {
                 let (backend, mut attachment) = (lease.get_backend(), Attachment::default());
                 let previous = backend
@@ -115,32 +117,10 @@ impl Relay<'_> {
                     lease.release_backend(&self.client);
                 }
             } else {
-                self.discard_cancelled_request().await?;
+                discard_cancelled_request(self.stream, &mut self.reader).await?;
             }
             write_bytes(self.stream, output).await?;
             *output = BytesMut::new();
-        }
-    }
-
-    /// Returns the header of the next request, which stays in the reader.
-    async fn wait_for_request(&mut self) -> Result<Header, End> {
-        loop {
-            match self.reader.read_item(0).map_err(ErrorBody::from)? {
-                Item::Header(header) if header.message_type == b'X' => return Err(End::Closed),
-                Item::Header(header) if header.is_request() => {
-                    check_client_message(header)?;
-                    return Ok(header);
-                }
-                Item::Header(header) => self.reader.skip_message(header),
-                _ => {
-                    if self.reader.buffer.capacity() > IDLE_READ_BYTES
-                        && self.reader.buffer.is_empty()
-                    {
-                        self.reader.buffer = BytesMut::new();
-                    }
-                    read_bytes(self.stream, &mut self.reader, IDLE_READ_BYTES).await?;
-                }
-            }
         }
     }
 
@@ -165,21 +145,6 @@ impl Relay<'_> {
                 let message = format!("no backend of the pool became free in {BACKEND_WAIT_TIMEOUT:?}");
                 Err(ErrorBody::new_fatal("53300", &message).into())
             }
-        }
-    }
-
-    /// Answers as PostgreSQL does for an error in the request's first message.
-    async fn discard_cancelled_request(&mut self) -> Result<(), End> {
-        let error = ErrorBody::new("ERROR", "57014", "canceling statement due to user request");
-        write_message(self.stream, b'E', &[&error.0]).await?;
-        let mut last_types = &b"QFS"[..];
-        loop {
-            let header = self.wait_for_request().await?;
-            self.reader.skip_message(header);
-            if last_types.contains(&header.message_type) {
-                return Ok(write_message(self.stream, b'Z', &[b"I"]).await?);
-            }
-            last_types = b"S";
         }
     }
 
@@ -250,6 +215,61 @@ impl Relay<'_> {
     }
 }
 
+/// Returns the header of the next request, which stays in `reader`. Cancel safe.
+async fn wait_for_request(
+    stream: &mut (impl AsyncRead + Unpin),
+    reader: &mut MessageReader,
+) -> Result<Header, End> {
+    loop {
+        match reader.read_item(0).map_err(ErrorBody::from)? {
+            Item::Header(header) if header.message_type == b'X' => return Err(End::Closed),
+            Item::Header(header) if header.is_request() => {
+                check_client_message(header)?;
+                return Ok(header);
+            }
+            Item::Header(header) => reader.skip_message(header),
+            _ => {
+                if reader.buffer.capacity() > IDLE_READ_BYTES && reader.buffer.is_empty() {
+                    reader.buffer = BytesMut::new();
+                }
+                read_bytes(stream, reader, IDLE_READ_BYTES).await?;
+            }
+        }
+    }
+}
+
+/// Answers as PostgreSQL does for an error in the request's first message.
+///
+/// Ends the session if the client has pipelined a further request, which would run outside its transaction if
+/// the cancelled one is a `BEGIN`. pgJDBC sends its `BEGIN` and the transaction's first statement in that way.
+async fn discard_cancelled_request(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    reader: &mut MessageReader,
+) -> Result<(), End> {
+    let error = ErrorBody::new("ERROR", "57014", "canceling statement due to user request");
+    write_message(stream, b'E', &[&error.0]).await?;
+    let mut last_types = &b"QFS"[..];
+    loop {
+        let header = wait_for_request(stream, reader).await?;
+        reader.skip_message(header);
+        if last_types.contains(&header.message_type) {
+            break;
+        }
+        last_types = b"S";
+    }
+    loop {
+        match tokio::time::timeout(PIPELINE_READ_TIMEOUT, wait_for_request(stream, reader)).await {
+            Ok(header) => {
+                header?;
+                let message = "terminating connection because a pipeline was canceled while it waited for a backend of the pool";
+                return Err(ErrorBody::new_fatal("57014", message).into());
+            }
+            Err(_) if reader.is_inside_message() => {}
+            Err(_) => return Ok(write_message(stream, b'Z', &[b"I"]).await?),
+        }
+    }
+}
+
 /// Sends `error`, if any, and ends the stream.
 pub async fn close_client(client: &mut Stream, error: Option<ErrorBody>) -> io::Result<()> {
     if let Some(error) = error {
@@ -257,4 +277,58 @@ pub async fn close_client(client: &mut Stream, error: Option<ErrorBody>) -> io::
     }
     client.shutdown().await?;
     rpc::ingress::wait_for_delivery(rpc::ingress::get_socket(client)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::AsyncReadExt;
+
+    /// The client sends the elements of `writes` 1 s apart. Returns the types of the replies, and whether the session ends.
+    async fn cancel_requests(writes: &[&[u8]]) -> (Vec<u8>, bool) {
+        let (mut client, mut stream) = tokio::io::duplex(READ_BYTES);
+        let mut reader = MessageReader::default();
+        let (result, ()) =
+            tokio::join!(discard_cancelled_request(&mut stream, &mut reader), async {
+                for bytes in writes {
+                    client.write_all(bytes).await.unwrap();
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+            });
+        drop(stream);
+        let (mut replies, mut types) = (MessageReader::default(), Vec::new());
+        while client.read_buf(&mut replies.buffer).await.unwrap() > 0 {}
+        while let Item::Header(header) = replies.read_item(0).unwrap() {
+            types.push(header.message_type);
+            replies.skip_message(header);
+        }
+        (
+            types,
+            matches!(result, Err(End::Error(error)) if error.has_sqlstate("57014")),
+        )
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancellation_ends_the_session_only_if_a_request_is_pipelined() {
+        const BEGIN: &[u8] = b"Q\0\0\0\x0aBEGIN\0";
+        const PARSE: &[u8] = b"P\0\0\0\x08\0\0\0\0";
+        const SYNC: &[u8] = b"S\0\0\0\x04";
+        const FLUSH: &[u8] = b"H\0\0\0\x04";
+        let cases: [(&[&[u8]], bool); 6] = [
+            (&[BEGIN, BEGIN], false),
+            (&[&[PARSE, PARSE, SYNC, FLUSH].concat()], false),
+            (&[&[PARSE, FLUSH].concat(), SYNC], false),
+            (&[&[BEGIN, PARSE, SYNC].concat()], true),
+            (&[&[PARSE, SYNC, PARSE, SYNC].concat()], true),
+            (&[&BEGIN[..7], &[&BEGIN[7..], BEGIN].concat()], true),
+        ];
+        for (writes, is_ended) in cases {
+            let types = if is_ended { &b"E"[..] } else { b"EZ" };
+            assert_eq!(
+                cancel_requests(writes).await,
+                (types.to_vec(), is_ended),
+                "{writes:?}"
+            );
+        }
+    }
 }

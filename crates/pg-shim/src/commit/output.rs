@@ -32,6 +32,8 @@ thread_local! {
     static HAS_CANCELLATION_ERROR: Cell<bool> = const { Cell::new(false) };
     /// Whether a cancel request arrived while input was held. PostgreSQL discards such a request.
     static HAS_DEFERRED_CANCEL: Cell<bool> = const { Cell::new(false) };
+    /// Whether a `BEGIN` has left such a request to the next statement of the same input. Output does not clear it.
+    static HAS_POSTPONED_CANCEL: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Why a wait has ended the session.
@@ -81,6 +83,7 @@ pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<()
     let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
     // A cancel request from before the input does not apply to it.
     let earlier_flag = cancel_flag.swap(0, Relaxed);
+    HAS_POSTPONED_CANCEL.set(false);
     row_waits::admit_transaction();
     drain::hold_session(socket);
     let result =
@@ -93,13 +96,25 @@ pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<()
 
 /// Must follow each parse analysis, and precede each plan and utility command.
 ///
+/// A `BEGIN` is exempt: after its failure, the requests that are pipelined behind it would each commit.
+/// pgJDBC sends it as a query of its own, together with the transaction's first statement.
+///
 /// # Safety
 ///
-/// May raise a PostgreSQL error.
-pub unsafe fn deliver_deferred_cancel() {
+/// `command` must be null or the parse tree of a utility command. May raise a PostgreSQL error.
+pub unsafe fn deliver_deferred_cancel(command: *mut crate::abi::Node) {
     // A pipelined statement starts without new input.
     cancellation::clear_cancellation();
-    if signal_deferred_cancel() {
+    // SAFETY: as for this function.
+    let begins_transaction = || unsafe {
+        !command.is_null()
+            && [c"BEGIN", c"START TRANSACTION"]
+                .contains(&crate::service_role::get_command_name(command))
+    };
+    if (HAS_DEFERRED_CANCEL.get() || HAS_POSTPONED_CANCEL.get()) && begins_transaction() {
+        HAS_DEFERRED_CANCEL.set(false);
+        HAS_POSTPONED_CANCEL.set(true);
+    } else if signal_deferred_cancel() {
         // SAFETY: as for this function.
         unsafe { crate::abi::ProcessInterrupts() };
     }
@@ -107,8 +122,9 @@ pub unsafe fn deliver_deferred_cancel() {
 
 /// Repeats the signal of a deferred cancel request, and returns whether there was one.
 pub fn signal_deferred_cancel() -> bool {
+    let has_request = HAS_DEFERRED_CANCEL.take() | HAS_POSTPONED_CANCEL.take();
     // SAFETY: PostgreSQL's handler only sets flags and the latch.
-    HAS_DEFERRED_CANCEL.take() && unsafe { libc::raise(libc::SIGINT) == 0 }
+    has_request && unsafe { libc::raise(libc::SIGINT) == 0 }
 }
 
 /// Waits until `output` may leave.
@@ -201,7 +217,10 @@ fn is_cancelled(wait_duration: Duration) -> bool {
     let milliseconds = setting.to_str().map_or(0, |text| text.parse().unwrap_or(0));
     let has_timed_out =
         IS_INPUT_UNANSWERED.get() && (1..=wait_duration.as_millis()).contains(&milliseconds);
-    has_timed_out || HAS_CANCELLATION_ERROR.get() || is_cancel_pending()
+    has_timed_out
+        || HAS_CANCELLATION_ERROR.get()
+        || HAS_POSTPONED_CANCEL.get()
+        || is_cancel_pending()
 }
 
 fn is_disconnected(socket: c_int) -> bool {
