@@ -24,6 +24,18 @@ const PENDING_CONNECTIONS_MAX: usize = 8192;
 /// The rest stays for other tenants while one tenant's clients wait, as for an upgrade of its branch.
 const TENANT_PENDING_CONNECTIONS_MAX: usize = 6144;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(60);
+/// PostgreSQL's send buffer. libpq 15.18 reads with as little as this much space and then polls its
+/// socket, so an asynchronous client would never see the rest of a longer record.
+const TLS_PLAINTEXT_BYTES_MAX: usize = 8 << 10;
+/// rustls counts this in `max_fragment_size`.
+const TLS_HEADER_BYTES: usize = 5;
+
+/// Returns `config` with what PostgreSQL's clients expect of their server.
+pub fn adapt_tls_config(mut config: ServerConfig) -> ServerConfig {
+    config.alpn_protocols = vec![startup::ALPN_PROTOCOL.into()];
+    config.max_fragment_size = Some(TLS_HEADER_BYTES + TLS_PLAINTEXT_BYTES_MAX);
+    config
+}
 
 pub struct Proxy {
     router: Arc<Router>,
@@ -37,14 +49,9 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn new(router: Arc<Router>, tls: Option<Arc<ServerConfig>>, always_relay: bool) -> Self {
-        let tls = tls.map(|config| {
-            let mut config = Arc::unwrap_or_clone(config);
-            config.alpn_protocols = vec![startup::ALPN_PROTOCOL.into()];
-            config
-        });
         Self {
             router,
-            tls,
+            tls: tls.map(|config| adapt_tls_config(Arc::unwrap_or_clone(config))),
             always_relay,
             pending_permits: Semaphore::new(PENDING_CONNECTIONS_MAX),
             tenant_permits: KeyedSemaphore::new(TENANT_PENDING_CONNECTIONS_MAX),

@@ -57,7 +57,8 @@ async fn connect_peer(protocol: Protocol) -> (rpc::Stream, rpc::Stream) {
         .unwrap()
         .with_no_client_auth()
         .with_single_cert(vec![certificate.clone()], certified.signing_key.into());
-    let accept = TlsAcceptor::from(Arc::new(config.unwrap())).accept(socket);
+    let config = crate::connection::adapt_tls_config(config.unwrap());
+    let accept = TlsAcceptor::from(Arc::new(config)).accept(socket);
     let (peer, stream) = tokio::try_join!(connect, accept).unwrap();
     let wrap_stream = |stream| rpc::Stream::Right(Box::new(stream));
     (wrap_stream(peer.into()), wrap_stream(stream.into()))
@@ -246,4 +247,26 @@ async fn reassembles_records_across_key_updates_and_rejects_a_corrupt_one() {
     }
     assert!(relay.await.unwrap().is_err());
     assert_eq!(host.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn tls_record_to_a_client_fits_one_read_of_libpq() {
+    const LIBPQ_READ_BYTES_MIN: usize = 8192;
+    for version in [&TLS12, &TLS13] {
+        let (mut client, client_end) = connect_peer(Some(version)).await;
+        let (mut host, host_end) = connect_peer(None).await;
+        let _relay = spawn_relay(client_end, host_end);
+        let mut remaining_bytes = 2 * LIBPQ_READ_BYTES_MIN;
+        send_bytes(&mut host, &generate_bytes(remaining_bytes)).await;
+        let (socket, tls) = get_tls_parts(&mut client);
+        while remaining_bytes > 0 {
+            // With single bytes, each step completes at most one record.
+            let byte = socket.read_u8().await.unwrap();
+            tls.read_tls(&mut &[byte][..]).unwrap();
+            let record_bytes = tls.process_new_packets().unwrap().plaintext_bytes_to_read();
+            assert!(record_bytes <= LIBPQ_READ_BYTES_MIN, "{record_bytes} bytes");
+            tls.reader().consume(record_bytes);
+            remaining_bytes -= record_bytes;
+        }
+    }
 }
