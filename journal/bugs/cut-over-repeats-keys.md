@@ -4,12 +4,15 @@
 
 **Cause.** `nextval` fires no trigger.
 
-**Fix.** Inside the stop, each sequence is locked, its state is saved in a sequence of the import's schema, and its limit becomes its current value. The tenant gets the saved state.
+**Fix.** Inside the stop, each sequence is locked, its state is saved in a sequence of the import's schema, and its limits close around its current value. The tenant gets the saved state.
 A failure or `--abandon` restores it, and so does a later import of that source in its own copy.
 
 The first design narrowed every sequence. An audit event trigger that draws a key would then have refused all DDL, including the `ALTER SEQUENCE` that resumes.
-With an event trigger, the sequences therefore jump to their existing limits, which needs no DDL to reverse. An application's `setval` can move them from there.
-Left to try for a superuser: narrow them too, and suppress the event triggers with `session_replication_role`, as [the stop of large objects](source-15-writes-large-objects.md) does.
+With an event trigger, the sequences therefore jumped to their existing limits, which needs no DDL to reverse. The `setval` of a `READ WRITE` session could move them from there.
+A superuser now disables the event triggers within its own transactions, and narrows the sequences as usual. `session_replication_role` would have missed `ENABLE ALWAYS`.
+At first only the upper limit moved, so `setval` could restart a sequence in any source. Now both do.
+
+**Still open** for a role that is no superuser, in a source with an event trigger. It cannot disable that trigger, and a `READ WRITE` session [can run `ALTER SEQUENCE` there anyway](cut-over-keeps-source-sessions.md).
 
 | Rejected | Why |
 |---|---|
@@ -19,4 +22,5 @@ Left to try for a superuser: narrow them too, and suppress the event triggers wi
 
 **Cost.** Three DDL statements for each sequence inside the stop. The role must own the sequences.
 
-**Tests.** `import_cut_over::source_admits_no_load_and_issues_no_key_until_the_import_is_abandoned`, and with an event trigger `import_follow::cut_over_refuses_unstreamed_writes_and_fences_an_earlier_cut_over`.
+**Tests.** `import_cut_over::source_admits_no_load_and_issues_no_key_until_the_import_is_abandoned`, and with an event trigger `import_follow::cut_over_refuses_unstreamed_writes_and_fences_an_earlier_cut_over`
+and `import_write_stop::cut_over_of_a_superuser_stops_read_write_sessions_until_it_fails_or_is_abandoned`.

@@ -9,7 +9,8 @@ const SESSION_SETTINGS: &str = "SELECT pg_catalog.set_config(name, value, false)
   ('search_path', ''), ('DateStyle', 'ISO, YMD'), ('IntervalStyle', 'postgres'), ('TimeZone', 'UTC'), ('extra_float_digits', '3'),
   ('bytea_output', 'hex'), ('lc_monetary', 'C'), ('xmloption', 'content'), ('array_nulls', 'on'), ('row_security', 'off'),
   ('standard_conforming_strings', 'on'), ('quote_all_identifiers', 'off'), ('client_min_messages', 'error'), ('jit', 'off'),
-  ('default_transaction_read_only', 'off'), ('default_transaction_isolation', 'read committed')
+  ('default_transaction_read_only', 'off'), ('default_transaction_isolation', 'read committed'),
+  ('bunting_import.is_import_session', 'on')
 ) settings (name, value)";
 
 pub const DISABLE_TIMEOUTS: &str = "SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.unnest(ARRAY[

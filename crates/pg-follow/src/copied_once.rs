@@ -58,9 +58,10 @@ impl CopiedState {
     /// Returns the names of the properties that differ in `source`.
     pub fn list_changes(&self, source: &Connection) -> Result<BTreeSet<String>> {
         let current = Self::read_from(source)?.select_roles(self.role_names.clone());
-        // A refused cut-over asks for this membership, which the tenant can lack.
+        // A refused cut-over asks for this membership, which the tenant can lack. The write stop adds this setting.
         let additions = (current.properties.difference(&self.properties))
-            .filter(|it| !it.name.ends_with(" in pg_signal_backend"));
+            .filter(|it| !it.name.ends_with(" in pg_signal_backend"))
+            .filter(|it| it.name != "the setting default_transaction_read_only of the database");
         let changes = self
             .properties
             .difference(&current.properties)

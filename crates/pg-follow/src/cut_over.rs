@@ -9,14 +9,13 @@ use crate::{
     comparison::compare_tables,
     connection::{Connection, DISABLE_TIMEOUTS, is_transient},
     deadline::run_with_timeout,
-    large_objects::stop_large_object_writes,
     progress::{Claim, Phase, Progress, format_database_change},
     sequences::{copy_sequences, stop_sequences},
     source::{
         check_import_name, check_table_names, check_unstreamed_changes, format_items, remove_slot,
         remove_source_objects,
     },
-    source_sessions::{list_unstoppable_roles, terminate_sessions},
+    source_sessions::{list_unstoppable_sessions, set_read_only_default, terminate_sessions},
     views::refresh_views,
     write_guard,
 };
@@ -85,17 +84,13 @@ pub fn cut_over(import: &Import, target: &Target, accepts_differences: bool) -> 
     let cleanup = || -> Result<()> {
         progress.target.execute_sql(DISABLE_TIMEOUTS)?;
         progress.target.execute_sql(END_OTHER_SESSIONS)?;
-        let source = import.source.connect()?;
-        write_guard::set_read_only_default(import, &source)?;
-        stop_large_object_writes(import, &source)?;
-        terminate_sessions(import, &source)?;
-        remove_slot(import, &source)?;
+        remove_slot(import, &import.source.connect()?)?;
         progress
             .target
             .execute_sql("DROP SCHEMA bunting_import CASCADE")
             .map(drop)
     };
-    cleanup().context("the tenant has all rows and admits writes, but the source's slot and sessions may remain; repeat --cut-over")?;
+    cleanup().context("the tenant has all rows and admits writes, but the source's slot may remain; repeat --cut-over")?;
     Ok(outcome)
 }
 
@@ -123,14 +118,10 @@ fn prepare_switch(
         accepts_differences,
     )?;
     refresh_views(import, target, applier)?;
-    check_difference(
-        import,
-        "the role in --from may not end the source's sessions of these roles, which could alter its tables after the cut-over",
-        &list_unstoppable_roles(&applier.source)?,
-        "Close them, or grant it pg_signal_backend",
-        accepts_differences,
-    )?;
+    check_sessions(import, &applier.source, accepts_differences)?;
     write_guard::create_guards(import, &applier.source, &applier.progress.plan.tables)?;
+    // The comparison can take hours, and the same check inside the stop follows the end of the sessions.
+    check_unstreamed_changes(import, &applier.source, &applier.progress.plan)?;
     for _ in 0..CATCH_UP_ROUNDS_MAX {
         if catch_up(import, applier)? <= CATCH_UP_DURATION_MAX {
             break;
@@ -163,6 +154,16 @@ fn check_difference(
     Ok(())
 }
 
+fn check_sessions(import: &Import, source: &Connection, is_accepted: bool) -> Result<()> {
+    check_difference(
+        import,
+        "the role in --from cannot make these sessions of the source read-only, so they could run DDL or write large objects after the cut-over",
+        &list_unstoppable_sessions(source)?,
+        "Close the open ones, or grant it pg_signal_backend. For new ones it must own the database, which must not set default_transaction_read_only = off",
+        is_accepted,
+    )
+}
+
 fn check_copied_state(import: &Import, applier: &Applier, is_accepted: bool) -> Result<()> {
     let Some(state) = &applier.progress.plan.copied_state else {
         return Ok(());
@@ -193,6 +194,33 @@ fn catch_up(import: &Import, applier: &mut Applier) -> Result<Duration> {
     Ok(start_time.elapsed())
 }
 
+/// Returns once only a session that asks for `READ WRITE`, or that `is_accepted` covers, can write.
+fn stop_sessions(import: &Import, source: &Connection, is_accepted: bool) -> Result<()> {
+    let check = || match is_accepted {
+        true => Ok(()),
+        false => check_sessions(import, source, false),
+    };
+    // Only the second check is complete, but after its failure a session can stay read-only.
+    check()?;
+    set_read_only_default(import, source)?;
+    check()?;
+    terminate_sessions(import, source)
+}
+
+/// Leaves open the target's transaction that makes it admit writes.
+fn begin_target_opening(progress: &Progress) -> Result<()> {
+    let opening = format!(
+        "BEGIN; SET LOCAL lock_timeout = {}; {}{}",
+        write_guard::LOCK_TIMEOUT.as_millis(),
+        progress.plan.format_force_statements(""),
+        format_database_change("RESET default_transaction_read_only")
+    );
+    progress.target.execute_sql(&opening).context(
+        "cannot force row security again, as when a transaction of the tenant reads such a table",
+    )?;
+    Ok(())
+}
+
 /// Stops the source, and leaves open the target's transaction that makes it admit writes.
 fn drain_source(import: &Import, applier: &mut Applier, switch: &SwitchPlan) -> Result<()> {
     // A server does not notice the loss of its client while it waits for a lock.
@@ -200,6 +228,11 @@ fn drain_source(import: &Import, applier: &mut Applier, switch: &SwitchPlan) -> 
     applier.source.execute_sql(&limit)?;
     applier.progress.target.execute_sql(&limit)?;
     write_guard::stop_writes(import, &applier.source)?;
+    // A long transaction of either side fails the attempt before any session ends.
+    begin_target_opening(&applier.progress)?;
+    applier.progress.target.execute_sql("ROLLBACK")?;
+    // Each later check also covers what those sessions have committed last.
+    stop_sessions(import, &applier.source, switch.accepts_differences)?;
     // A stopped sequence has another definition.
     check_unstreamed_changes(import, &applier.source, &applier.progress.plan)?;
     if !switch.accepts_differences {
@@ -215,16 +248,7 @@ fn drain_source(import: &Import, applier: &mut Applier, switch: &SwitchPlan) -> 
         "a column of the source was altered during the cut-over, which can change its values; repeat --cut-over to compare them"
     );
     copy_sequences(import, source, target)?;
-    let opening = format!(
-        "BEGIN; SET LOCAL lock_timeout = {}; {}{}",
-        write_guard::LOCK_TIMEOUT.as_millis(),
-        plan.format_force_statements(""),
-        format_database_change("RESET default_transaction_read_only")
-    );
-    target.execute_sql(&opening).context(
-        "cannot force row security again, as when a transaction of the tenant reads such a table",
-    )?;
-    Ok(())
+    begin_target_opening(&applier.progress)
 }
 
 /// Returns how long neither side admitted writes.

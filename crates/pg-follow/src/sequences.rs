@@ -6,6 +6,7 @@
 use crate::{
     Import, NAME_PREFIX,
     connection::{Connection, quote_literal},
+    superuser_guard::{format_application_triggers, suppress_event_triggers},
     write_guard::{LOCK_TIMEOUT, format_exemption, run_without_blocking},
 };
 use anyhow::{Context, Result};
@@ -38,7 +39,9 @@ pub fn stop_sequences(import: &Import, source: &Connection) -> Result<()> {
     let script = include_str!("stop_sequences.sql")
         .replace("{schema}", name)
         .replace("{unstopped}", &unstopped)
+        .replace("{event_triggers}", &format_application_triggers())
         .replace("{batch_size}", &SEQUENCES_PER_STATEMENT.to_string());
+    let script = suppress_event_triggers(source, &script)?;
     let (exemption, timeout) = (format_exemption(import), LOCK_TIMEOUT.as_millis());
     while source.query_flag(&format!("SELECT EXISTS ({unstopped})"))? {
         import.check_cancellation()?;
@@ -61,6 +64,7 @@ pub fn resume_sequences(import: &Import, source: &Connection) -> Result<()> {
         .replace("{saved}", &saved)
         .replace("{batch_size}", &SEQUENCES_PER_STATEMENT.to_string());
     while has_stopped_sequences(import, source)? {
+        let script = suppress_event_triggers(source, &script)?;
         let resumption = format!("{} {script}", format_exemption(import));
         run_without_blocking(import, source, "the sequences", &resumption)?;
     }

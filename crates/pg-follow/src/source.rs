@@ -6,6 +6,7 @@ use crate::{
     copied_once::CopiedState,
     progress::{Plan, Snapshot, create_progress},
     sequences::list_foreign_sequences,
+    superuser_guard::is_large_object_privilege,
     tables::{Obstacle, Table, list_tables},
     write_guard,
 };
@@ -158,7 +159,9 @@ fn read_schema(import: &Import) -> Result<Vec<String>> {
 
 fn check_same_schema(import: &Import, expected: &[String]) -> Result<()> {
     let actual = read_schema(import)?;
-    let [left, right] = [&actual[..], expected].map(BTreeSet::from_iter);
+    let [actual, expected] = [&actual[..], expected]
+        .map(|lines| Vec::from_iter(lines.iter().filter(|it| !is_large_object_privilege(it))));
+    let [left, right] = [&actual, &expected].map(BTreeSet::from_iter);
     let changed = left.symmetric_difference(&right).map(|line| line.trim());
     ensure!(
         actual == expected,

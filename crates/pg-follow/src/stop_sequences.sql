@@ -3,12 +3,12 @@
 -- ALTER SEQUENCE ... NO CYCLE waits for the transactions that have called nextval, blocks later calls, and gives the
 -- sequence a new file, so a rollback also reverses the setval that follows.
 --
--- A sequence ends at its current value, which also holds against the application's own setval. An event trigger may
--- need a sequence for each DDL statement, including the one that would raise that limit again. With an event trigger,
--- the sequences therefore jump to their existing limits, all in one transaction and after its last DDL statement.
+-- A sequence's limits close around its current value, which also holds against the application's own setval. An event
+-- trigger may need a sequence for each DDL statement, including the one that would widen those limits again. If the caller
+-- cannot disable it, the sequences therefore jump to their existing limits, all in one transaction and after its last DDL statement.
 DO $$
 DECLARE
-  has_event_triggers bool := EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D');
+  has_event_triggers bool := EXISTS (SELECT FROM {event_triggers});
   batch pg_sequence[] := ARRAY(
     SELECT s FROM pg_sequence s WHERE seqrelid IN ({unstopped})
     ORDER BY seqrelid LIMIT CASE WHEN NOT has_event_triggers THEN {batch_size} END);
@@ -36,8 +36,8 @@ BEGIN
     ELSE
       -- MINVALUE must be less than MAXVALUE.
       bound := CASE WHEN item.seqincrement > 0 THEN greatest(bound, item.seqmin + 1) ELSE least(bound, item.seqmax - 1) END;
-      EXECUTE format('ALTER SEQUENCE %s %s %3$s START %3$s',
-        item.seqrelid::regclass, CASE WHEN item.seqincrement > 0 THEN 'MAXVALUE' ELSE 'MINVALUE' END, bound);
+      EXECUTE format('ALTER SEQUENCE %s MINVALUE %s MAXVALUE %s START %4$s RESTART %4$s', item.seqrelid::regclass,
+        bound - (item.seqincrement > 0)::int, bound + (item.seqincrement < 0)::int, bound);
     END IF;
     PERFORM setval(item.seqrelid, bound);
   END LOOP;

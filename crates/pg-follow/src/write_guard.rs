@@ -6,11 +6,13 @@
 use crate::{
     Import,
     connection::{Connection, has_sqlstate},
-    large_objects::resume_large_object_writes,
-    progress::{LOCK_KEY, format_database_change},
+    progress::LOCK_KEY,
     sequences::{has_stopped_sequences, resume_sequences},
     source::format_items,
-    source_sessions::signal_sessions,
+    source_sessions::{
+        DATABASE_ID, has_set_read_only_default, reset_read_only_default, wait_for_lock_holders,
+    },
+    superuser_guard::{create_superuser_guard, remove_superuser_guard},
     tables::Table,
 };
 use anyhow::{Context, Result, ensure};
@@ -104,7 +106,7 @@ pub fn resume_writes(import: &Import, source: &Connection) -> Result<()> {
     ))? {
         resume_sequences(import, source)?;
         create_functions(import, source)?;
-        resume_large_object_writes(import, source)?;
+        remove_superuser_guard(import, source)?;
         reset_read_only_default(import, source)?;
     }
     Ok(())
@@ -118,7 +120,10 @@ pub fn wait_for_resumption(import: &Import) -> Result<()> {
         "SELECT EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('{}') AND prosrc ~ 'RAISE')",
         import.name
     );
-    while source.query_flag(&is_stopped)? || has_stopped_sequences(import, source)? {
+    while source.query_flag(&is_stopped)?
+        || has_stopped_sequences(import, source)?
+        || has_set_read_only_default(import, source)?
+    {
         ensure!(
             Instant::now() < deadline,
             "no process has resumed the writes within {RESUMPTION_TIMEOUT:?}"
@@ -139,7 +144,7 @@ pub fn acquire_guard(import: &Import, source: &Connection, target: &Connection) 
         if !is_locked {
             source.execute_sql(&format!(
                 "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE (locktype, classid::int8, objid::int8) = ('advisory', {key})
-                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"
+                 AND database = {DATABASE_ID}"
             ))?;
         }
         Ok(is_locked.then_some(()))
@@ -238,75 +243,26 @@ pub fn stop_writes(import: &Import, source: &Connection) -> Result<()> {
         import.name
     );
     define_functions(import, source, &statement)?;
-    // A transaction sees the new function from its next lock on. A prepared one has no process.
+    create_superuser_guard(import, source, &format_exemption(import), refusal)?;
+    // A transaction sees the new function from its next lock on.
     // The dump of the schema would wait for the refresh of a materialized view.
-    let list_writers = format!(
-        "SELECT DISTINCT virtualtransaction, pid FROM pg_locks
-         WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
-           AND (mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock')
-               AND relation IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '{}')
-             OR mode = 'AccessExclusiveLock' AND relation IN (SELECT oid FROM pg_class WHERE relkind = 'm'))",
+    let is_writer = format!(
+        "database = {DATABASE_ID} AND (mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock')
+             AND relation IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '{}')
+           OR mode = 'AccessExclusiveLock' AND relation IN (SELECT oid FROM pg_class WHERE relkind = 'm'))",
         import.name
     );
-    let (earlier, deadline) = (
-        source.execute_sql(&list_writers)?,
-        Instant::now() + LOCK_TIMEOUT,
-    );
-    import.poll_until(|| {
-        let mut writers = source.execute_sql(&list_writers)?;
-        writers.retain(|writer| writer[1].is_empty() || earlier.contains(writer));
-        let pids = writers.iter().map(|writer| if writer[1].is_empty() { "prepared" } else { &writer[1] });
-        ensure!(
-            writers.is_empty() || Instant::now() < deadline,
-            "transactions of the source that have written are still open after {LOCK_TIMEOUT:?} (processes {}); let them end",
-            format_items(pids)
-        );
-        Ok(writers.is_empty().then_some(()))
-    })
+    let subject = "transactions of the source that have written";
+    wait_for_lock_holders(import, source, &is_writer, LOCK_TIMEOUT, subject)
 }
 
 /// Returns a position after every earlier commit, which the stream reaches without any further write.
 pub fn write_marker(import: &Import, source: &Connection) -> Result<Lsn> {
     // `setval` gives its transaction an ID, and so a commit record. It fires no event trigger.
+    // The value stays, because it records the read-only default.
     let position = source.query_text(&format!(
-        "SET LOCAL synchronous_commit = local; SELECT setval('{}.marker', 1); SELECT pg_current_wal_insert_lsn()",
+        "SET LOCAL synchronous_commit = local; SELECT setval('{0}.marker', last_value) FROM {0}.marker; SELECT pg_current_wal_insert_lsn()",
         import.name
     ))?;
     position.parse().map_err(anyhow::Error::msg)
-}
-
-/// Makes later sessions refuse what no guard of a table covers, such as DDL. They keep that default, so this
-/// must follow the switch. The marker records the time in microseconds.
-pub fn set_read_only_default(import: &Import, source: &Connection) -> Result<()> {
-    let is_possible = source.query_flag(&format!(
-        "SELECT pg_has_role(datdba, 'USAGE') AND to_regclass('{}.marker') IS NOT NULL AND NOT EXISTS (
-           SELECT FROM pg_db_role_setting WHERE (setdatabase, setrole) = (d.oid, 0) AND setconfig::text ~ 'default_transaction_read_only=')
-         FROM pg_database d WHERE datname = current_database()",
-        import.name
-    ))?;
-    if is_possible {
-        source.execute_sql(&format!(
-            "SELECT setval('{}.marker', (extract(epoch FROM now()) * 1e6)::int8); {}",
-            import.name,
-            format_database_change("SET default_transaction_read_only = on")
-        ))?;
-    }
-    Ok(())
-}
-
-/// Also ends the sessions that have started with that default, as far as this role may.
-fn reset_read_only_default(import: &Import, source: &Connection) -> Result<()> {
-    let name = &import.name;
-    if source.query_flag(&format!("SELECT last_value > 1 FROM {name}.marker"))? {
-        source.execute_sql(&format_database_change(
-            "RESET default_transaction_read_only",
-        ))?;
-        // `pg_signal_backend` does not show a session's start, but the cut-over has ended the earlier ones.
-        let is_read_only = format!(
-            "backend_start IS NULL OR backend_start >= (SELECT to_timestamp(last_value / 1e6) FROM {name}.marker)"
-        );
-        signal_sessions(source, &is_read_only)?;
-        source.execute_sql(&format!("SELECT setval('{name}.marker', 1)"))?;
-    }
-    Ok(())
 }

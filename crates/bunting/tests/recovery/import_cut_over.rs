@@ -13,17 +13,23 @@ use crate::import_follow::{
     connect_read_write, get_main, list_arguments, start_follower, start_source,
 };
 
-struct FollowedSource {
+pub struct FollowedSource {
     follower: Child,
-    cluster: TestCluster,
-    server: StockPostgres,
-    url: String,
-    client: Client,
+    pub cluster: TestCluster,
+    pub server: StockPostgres,
+    /// That of `--from`.
+    pub url: String,
+    pub client: Client,
 }
 
 impl FollowedSource {
     async fn start(settings: &str, schema: &str) -> Self {
+        Self::start_with_role("shop", settings, schema).await
+    }
+
+    pub async fn start_with_role(role: &str, settings: &str, schema: &str) -> Self {
         let (server, url) = start_source(&format!("wal_level = logical\n{settings}"), schema);
+        let url = url.replace("shop@", &format!("{role}@"));
         let builder = TestCluster::builder().with_postgres_versions(&MajorVersion::ALL);
         let cluster = builder.start().await;
         Self {
@@ -35,12 +41,12 @@ impl FollowedSource {
         }
     }
 
-    async fn run_import(&self, mode: &str) {
+    pub async fn run_import(&self, mode: &str) {
         let arguments = ["tenant", "import", "shop", "--from", &self.url, mode];
         self.cluster.run_command(&arguments).await;
     }
 
-    async fn expect_refusal(&self, expected: &[&str]) {
+    pub async fn expect_refusal(&self, expected: &[&str]) {
         expect_refusal(
             &self.cluster,
             &["--from", &self.url, "--cut-over"],
@@ -49,12 +55,12 @@ impl FollowedSource {
         .await;
     }
 
-    async fn connect_to_tenant(&self) -> Client {
+    pub async fn connect_to_tenant(&self) -> Client {
         get_main(&self.cluster).await.connect_client().await
     }
 }
 
-async fn expect_sqlstate(client: &Client, sql: &str, expected: &SqlState) {
+pub async fn expect_sqlstate(client: &Client, sql: &str, expected: &SqlState) {
     let error = client.batch_execute(sql).await.expect_err(sql);
     assert_eq!(error.code(), Some(expected), "{sql}: {error:?}");
 }
@@ -81,8 +87,10 @@ async fn source_admits_no_load_and_issues_no_key_until_the_import_is_abandoned()
         let draw = format!("SELECT nextval('{name}')");
         expect_sqlstate(client, &draw, &SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED).await;
     }
-    let draw = "SELECT setval('blocks', 2); SELECT nextval('blocks')";
+    let draw = "SELECT setval('blocks', 50); SELECT nextval('blocks')";
     expect_sqlstate(client, draw, &SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED).await;
+    let restart = "SELECT setval('blocks', 1)";
+    expect_sqlstate(client, restart, &SqlState::NUMERIC_VALUE_OUT_OF_RANGE).await;
     let later = connect_client(&source.url).await;
     for sql in [
         "CREATE TABLE later ()",
@@ -127,7 +135,8 @@ async fn failed_cut_over_reports_that_the_follower_has_resumed_the_source() {
         .await;
         // The cut-over loses its session of the source first, as when the follower takes over quickly.
         let holder = "SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2";
-        assert_eq!(query_text(&source.client, holder).await, "t");
+        let client = connect_client(&source.url).await;
+        assert_eq!(query_text(&client, holder).await, "t");
         query_rows(
             &tenant,
             &format!("SELECT pg_terminate_backend(pid) {waiters}"),
@@ -138,12 +147,13 @@ async fn failed_cut_over_reports_that_the_follower_has_resumed_the_source() {
         source.expect_refusal(&["the source admits writes again"]),
         end_sessions
     );
-    query_rows(&source.client, "INSERT INTO orders DEFAULT VALUES").await;
+    let client = connect_client(&source.url).await;
+    query_rows(&client, "INSERT INTO orders DEFAULT VALUES").await;
 }
 
-const CREATE_PRICES: &str =
+pub const CREATE_PRICES: &str =
     "CREATE TABLE prices (id int PRIMARY KEY); INSERT INTO prices VALUES (1)";
-const DELETE_PRICES: &str = "ALTER TABLE prices DISABLE TRIGGER USER; DELETE FROM prices";
+pub const DELETE_PRICES: &str = "ALTER TABLE prices DISABLE TRIGGER USER; DELETE FROM prices";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn source_admits_no_deletion_of_an_open_session_that_disables_triggers() {
@@ -184,7 +194,7 @@ async fn abandonment_ends_the_read_only_session_of_another_role() {
     query_rows(&connect_client(&url).await, insertion).await;
 }
 
-/// No constraint covers a deletion, and a session can override the database's default.
+/// No constraint covers a deletion, a session can override the database's default, and an event trigger needs a superuser.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the source has admitted the deletion")]
 async fn source_admits_no_deletion_of_a_read_write_session_that_disables_triggers() {
@@ -283,8 +293,9 @@ async fn source_resumes_while_a_lock_of_either_side_blocks_the_switch() {
     let schema = "CREATE TABLE orders (id serial PRIMARY KEY); ALTER TABLE orders ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
         CREATE POLICY all_rows ON orders USING (true)";
     let source = FollowedSource::start("", schema).await;
+    // The cut-over ends no session of this name.
     let (holder, tenant) = (
-        connect_client(&source.url).await,
+        connect_client(&format!("{}?application_name=pg_dump", source.url)).await,
         source.connect_to_tenant().await,
     );
     // Unlike `currval`, this can give its transaction an ID, for which the comparison would wait.
@@ -306,7 +317,8 @@ async fn source_resumes_while_a_lock_of_either_side_blocks_the_switch() {
         source
             .expect_refusal(&["the source admits writes again", cause])
             .await;
-        query_rows(&source.client, "INSERT INTO orders DEFAULT VALUES").await;
+        let writer = connect_client(&source.url).await;
+        query_rows(&writer, "INSERT INTO orders DEFAULT VALUES").await;
         query_rows(client, "ROLLBACK").await;
     }
     source.run_import("--cut-over").await;

@@ -89,10 +89,12 @@ pub fn list_arguments<'a>(url: &'a str, mode: &'a str) -> [&'a str; 7] {
 
 /// Returns once the process has printed a line that starts with `expected`.
 pub async fn start_follower(cluster: &TestCluster, url: &str, expected: &str) -> Child {
+    start_import(cluster, &list_arguments(url, "--follow"), expected).await
+}
+
+pub async fn start_import(cluster: &TestCluster, arguments: &[&str], expected: &str) -> Child {
     let mut command = cluster.build_command();
-    command
-        .args(list_arguments(url, "--follow"))
-        .stderr(Stdio::piped());
+    command.args(arguments).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
     loop {

@@ -12,6 +12,7 @@ mod import_faults;
 mod import_follow;
 mod import_rollback;
 mod import_values;
+mod import_write_stop;
 mod instants;
 mod moving_out;
 mod promotion_limits;
