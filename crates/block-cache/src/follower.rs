@@ -10,7 +10,7 @@ use crate::{
     memory::hash_to_index,
 };
 use std::{
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 use types::{FileId, Fork, Lsn};
@@ -26,6 +26,10 @@ pub struct Follower {
     pub read_index: AtomicU64,
     /// The latest verified time whose read index is known to be replayed.
     pub replayed_time: AtomicU64,
+    /// Microseconds on the log nodes' wall clocks. `read_index` covers every commit that was acknowledged before it.
+    pub read_index_clock: AtomicI64,
+    /// A value of `read_index_clock` whose read index is known to be replayed.
+    pub replayed_clock: AtomicI64,
     /// No snapshot here needs a row that an earlier transaction has deleted. Zero until it is sampled.
     pub oldest_xid: AtomicU32,
     /// Whether redo has taken a lock since the last shutdown checkpoint.

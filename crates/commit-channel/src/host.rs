@@ -16,7 +16,7 @@ use std::{
 };
 
 pub struct HostEnd {
-    shared: Mapping,
+    pub(crate) shared: Mapping,
     memory: OwnedFd,
     wakeup: OwnedFd,
     /// Orders `set_lease` against `revoke_lease`.

@@ -37,6 +37,7 @@ pub(crate) struct Shared {
     /// A quorum of log nodes has committed the log below this position.
     pub durable_lsn: CacheLine<AtomicU64>,
     pub verification: CacheLine<Verification>,
+    pub log_clocks: CacheLine<crate::log_clocks::LogClocks>,
     /// Backends choose one by their process ID, so that few of them write to each.
     pub request_counts: [CacheLine<RequestCounts>; 64],
     pub control: CacheLine<Control>,

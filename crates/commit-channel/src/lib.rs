@@ -12,12 +12,14 @@
 mod clock_error;
 mod host;
 mod layout;
+mod log_clocks;
 pub mod pacing;
 mod postgres;
 pub mod row_admission;
 
 pub use host::{Activity, DrainPhase, HostEnd};
 pub use layout::{WAITER_COUNT_MAX, get_boot_time_nanoseconds};
+pub use log_clocks::ClockReading;
 pub use postgres::{PostgresEnd, ProcessKind};
 
 /// The environment variables that hold the numbers of the inherited descriptors.

@@ -17,7 +17,7 @@ const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const BATCH_BYTES: u64 = RING_BYTES as u64 / 8;
 
 pub struct PostgresEnd {
-    shared: Mapping,
+    pub(crate) shared: Mapping,
     wakeup: OwnedFd,
 }
 
@@ -85,7 +85,7 @@ impl PostgresEnd {
         }
     }
 
-    fn wake_host(&self) {
+    pub(crate) fn wake_host(&self) {
         let is_armed = &self.shared.is_wakeup_armed;
         if is_armed.load(SeqCst) && is_armed.swap(false, SeqCst) {
             // Adding to an eventfd fails only when its 64-bit counter is full.

@@ -25,7 +25,7 @@ use std::{
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use types::{ComputeSpec, Lsn, ReadVerification, UnloggedTables};
+use types::{ComputeSpec, Lsn, UnloggedTables};
 
 /// Exceeds the time in which a host that is cut off from the log nodes loses its branches.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -258,10 +258,7 @@ impl HostedCompute {
         let (channel, spec) = (guard.get_channel(), self.spec.borrow());
         let settings = &spec.settings;
         channel.set_unlogged_ephemeral(settings.unlogged_tables == UnloggedTables::Ephemeral);
-        let verification = settings
-            .read_verification
-            .unwrap_or(ReadVerification::DEFAULT);
-        channel.set_client_clock_trusted(verification == ReadVerification::Auto);
+        channel.set_client_clock_trusted(settings.is_client_clock_trusted());
     }
 
     /// Like `acquire_guard`, but renews an expired lease first. An idle writer learns of a fence only

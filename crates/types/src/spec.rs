@@ -110,6 +110,12 @@ pub struct ComputeSettings {
     pub replica_count: Option<u32>,
 }
 
+impl ComputeSettings {
+    pub fn is_client_clock_trusted(&self) -> bool {
+        self.read_verification.unwrap_or(ReadVerification::DEFAULT) == ReadVerification::Auto
+    }
+}
+
 /// What shows that a request was sent before any later writer started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadVerification {

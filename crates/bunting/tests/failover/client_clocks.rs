@@ -14,7 +14,7 @@ use std::{
 };
 use test_cluster::{
     Branch, Signal, TestCluster, create_certificate, enter_network_namespace, get_binary_path,
-    query_i64, wait_until,
+    query_i64, wait_for_value, wait_until,
 };
 use tokio::{net::TcpSocket, time::sleep};
 use tokio_postgres::{Client, Config, config::SslMode, tls::MakeTlsConnect};
@@ -148,6 +148,10 @@ impl Fixture {
     }
 
     async fn open_session(&self, proxy: &'static str, path: Path) -> Session {
+        self.open_url(&self.main.url, proxy, path).await
+    }
+
+    async fn open_url(&self, url: &str, proxy: &'static str, path: Path) -> Session {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((Ipv4Addr::UNSPECIFIED, 0).into()).unwrap();
         socket.set_nodelay(true).unwrap();
@@ -165,7 +169,7 @@ impl Fixture {
             .await;
         let mut tls = self.tls.clone();
         let tls = MakeTlsConnect::<tokio::net::TcpStream>::make_tls_connect(&mut tls, "127.0.0.1");
-        let mut config: Config = self.main.url.parse().unwrap();
+        let mut config: Config = url.parse().unwrap();
         let connect = config
             .ssl_mode(mode)
             .connect_raw(stream.unwrap(), tls.unwrap());
@@ -362,4 +366,93 @@ async fn local_client_of_local_log_nodes_skips_the_verification_unless_the_tenan
     fixture.set_verification("auto").await;
     assert!(!fixture.is_verifying(&sessions[0]).await);
     fixture.check_freeze(&sessions).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frozen_replica_keeps_its_bound_although_the_client_is_frozen_too() {
+    check_frozen_replica("quorum", Timestamps::StoppedInPauses).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frozen_replica_keeps_its_bound_by_the_clock_of_its_client() {
+    check_frozen_replica("auto", Timestamps::Unchanged).await;
+}
+
+async fn check_frozen_replica(mode: &str, timestamps: Timestamps) {
+    const STALENESS: Duration = Duration::from_secs(2);
+    if !enter_network_namespace() {
+        return;
+    }
+    let fixture = Fixture::start(true).await;
+    let (cluster, main) = (&fixture.cluster, &fixture.main);
+    let writer_host = cluster.add_node("compute-host").await;
+    fixture.set_verification(mode).await;
+    // The replica takes the host that the writer does not have.
+    let arguments = ["compute", "move", "shop", "main", "--to", &writer_host];
+    cluster.run_command(&arguments).await;
+    let arguments = ["branch", "url", "shop", "main", "--replica"];
+    let url = cluster.run_command(&arguments).await["url"].take();
+    let writer = main.wait_for_connection().await;
+    let count_rounds = || cluster.read_metric("compute-1", "bunting_replica_rounds_total");
+    let mut sessions = Vec::new();
+    for path in [Path::Loopback, Path::Remote(timestamps)] {
+        let session = wait_for_value(
+            "a session is on the replica of compute-1",
+            Duration::from_secs(60),
+            async || {
+                let initial_count = count_rounds().await;
+                let session = fixture
+                    .open_url(url.as_str().unwrap(), PASSING_PROXY, path)
+                    .await;
+                (count_rounds().await > initial_count).then_some(session)
+            },
+        )
+        .await;
+        let sql = format!("SET bunting.max_staleness = {}", STALENESS.as_millis());
+        session.client.batch_execute(&sql).await.unwrap();
+        sessions.push(session);
+    }
+    let count_readings =
+        || cluster.read_metric("compute-1", "bunting_replica_clock_readings_total");
+    wait_until(
+        "only a trusted client's clock replaces the log nodes'",
+        async || {
+            let initial_count = count_readings().await;
+            for _ in 0..READ_COUNT {
+                query_i64(&sessions[1].client, READ_SQL).await;
+            }
+            (count_readings().await - initial_count < READ_COUNT as f64 / 2.0) == (mode == "auto")
+        },
+    )
+    .await;
+    let processes = cluster.get_process_tree("compute-1");
+    // The proxy would end the sessions.
+    cluster.pause_node(PASSING_PROXY);
+    processes
+        .iter()
+        .for_each(|process| _ = process.send_signal(Signal::STOP));
+    let frozen_at = Instant::now();
+    let insert = "INSERT INTO items DEFAULT VALUES";
+    writer.batch_execute(insert).await.unwrap();
+    let expected = query_i64(&writer, READ_SQL).await.to_string();
+    sleep(STALENESS).await;
+
+    let resume_host = async {
+        sleep(Duration::from_millis(100)).await;
+        fixture.clock.set_lost_time(frozen_at.elapsed());
+        // The backends may be scheduled before the host's threads.
+        let host = cluster.get_process("compute-1");
+        let computes = processes.iter().filter(|process| **process != host);
+        computes.for_each(|process| _ = process.send_signal(Signal::CONT));
+        sleep(Duration::from_millis(100)).await;
+        host.send_signal(Signal::CONT).unwrap();
+        cluster.resume_node(PASSING_PROXY);
+    };
+    let reads = sessions.iter().map(|it| it.client.simple_query(READ_SQL));
+    let (results, ()) = tokio::join!(join_all(reads), resume_host);
+    for message in results.iter().flatten().flatten() {
+        if let tokio_postgres::SimpleQueryMessage::Row(row) = message {
+            assert_eq!(row.get(0), Some(&*expected), "a stale read with {mode}");
+        }
+    }
 }

@@ -116,18 +116,24 @@ async fn a_replica_starts_beside_open_transactions_and_sees_every_acknowledged_c
     assert_eq!(query_i64(&replica, count_items).await, 30_003);
     query_rows(&replica, read_locked).await;
 
-    // Only a session that allows staleness reads without the log's quorum.
+    // A session that allows staleness needs no round, but the clocks of two log nodes.
     let stale = connect_client(&url).await;
     query_rows(&stale, "SET bunting.max_staleness = '1h'").await;
+    let count_rounds = || cluster.read_metric("compute-1", "bunting_replica_rounds_total");
+    wait_until("a read needs no round", async || {
+        let round_count = count_rounds().await;
+        assert_eq!(query_i64(&stale, count_items).await, 30_003);
+        count_rounds().await == round_count
+    })
+    .await;
     ["log-1", "log-2"]
         .iter()
         .for_each(|name| cluster.pause_node(name));
-    assert_eq!(query_i64(&stale, count_items).await, 30_003);
-    let read = tokio::time::timeout(
-        Duration::from_millis(300),
-        replica.simple_query(count_items),
-    );
-    assert!(read.await.is_err());
+    for session in [&replica, &stale] {
+        let read = session.simple_query(count_items);
+        let read = tokio::time::timeout(Duration::from_millis(300), read);
+        assert!(read.await.is_err());
+    }
     ["log-1", "log-2"]
         .iter()
         .for_each(|name| cluster.resume_node(name));

@@ -4,6 +4,7 @@
 //! another at the head of the log.
 
 mod feed;
+mod log_clocks;
 mod rounds;
 mod server;
 mod visibility;

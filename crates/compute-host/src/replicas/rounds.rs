@@ -2,10 +2,11 @@
 //!
 //! **Invariant:** a round counts only if the grant covers the term and the configuration that its quorum reported.
 
-use super::Replica;
+use super::{Replica, log_clocks::LogClockReader};
 use crate::{host::Host, readiness::register_descriptor};
 use commit_channel::{HostEnd, get_boot_time_nanoseconds};
 use compute_storage::Follower;
+use futures::future::OptionFuture;
 use log_client::{CatalogLog, MaintenanceError, ReadIndex};
 use log_reader::ReaderControl;
 use rpc::{
@@ -28,7 +29,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const QUEUED_ROUNDS_MAX: usize = 16;
 
 impl Replica {
-    fn get_log_spec(&self) -> LogSpec {
+    pub(super) fn get_log_spec(&self) -> LogSpec {
         let mut log = self.get_grant().spec.branch.log.clone();
         let learned = self.authority.lock().get_configuration().cloned();
         if let Some(configuration) =
@@ -156,31 +157,39 @@ impl Replica {
         let (sender, mut receiver) = mpsc::channel(QUEUED_ROUNDS_MAX);
         let start_rounds = async {
             let (mut time, counter) = (0, metrics::counter!("bunting_replica_rounds_total"));
+            let mut clocks = LogClockReader::new();
             loop {
                 channel.arm_wakeup();
-                if channel
-                    .get_awaited_time()
-                    .max(self.admission_time.load(SeqCst))
-                    < time
-                {
+                let admission_time = self.admission_time.load(SeqCst);
+                let needs_round = channel.get_awaited_time().max(admission_time) >= time;
+                let needs_clocks = channel.is_clock_reading_awaited(clocks.started_at);
+                if !needs_round && !needs_clocks {
                     tokio::select! {
                         readiness = wakeup.readable() => readiness?.clear_ready(),
                         () = self.admission_notice.notified() => {}
                     }
                     continue;
                 }
-                time = get_boot_time_nanoseconds();
-                let index = self.find_read_index(host).await?;
-                reader.set_configuration(index.configuration.clone());
-                reader.request_lsn(index.lsn);
-                counter.increment(1);
-                sender.send((time, index)).await?;
+                let clock = clocks.lowest_clock;
+                let run_round = async {
+                    time = get_boot_time_nanoseconds();
+                    let index = self.find_read_index(host).await?;
+                    reader.set_configuration(index.configuration.clone());
+                    reader.request_lsn(index.lsn);
+                    counter.increment(1);
+                    anyhow::Ok(sender.send((time, clock, index)).await?)
+                };
+                let reading = needs_clocks.then(|| clocks.read_clocks(self, host, channel));
+                let round = OptionFuture::from(needs_round.then_some(run_round));
+                let (result, _) = tokio::join!(round, OptionFuture::from(reading));
+                result.transpose()?;
             }
         };
         let publish_rounds = async {
-            while let Some((time, index)) = receiver.recv().await {
+            while let Some((time, clock, index)) = receiver.recv().await {
                 let lsn = self.wait_for_log(host, index).await;
                 follower.read_index.fetch_max(lsn.0, SeqCst);
+                follower.read_index_clock.store(clock.0, SeqCst);
                 channel.set_verified_time(time);
                 self.verified_time.send_replace(time);
             }

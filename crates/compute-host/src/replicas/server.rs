@@ -98,6 +98,8 @@ impl Replica {
             loop {
                 let grant = grants.borrow_and_update().clone();
                 server.storage.update_spec(&grant.spec);
+                let is_trusted = grant.spec.settings.is_client_clock_trusted();
+                server.channel.set_client_clock_trusted(is_trusted);
                 control.set_configuration(grant.spec.branch.log.configuration.clone());
                 grants.changed().await?;
             }

@@ -12,7 +12,8 @@ use super::{
 };
 use crate::abi::{ErrorData, GetConfigOption, ProcDiePending, QueryCancelPending};
 use crate::report::pack_sqlstate;
-use read_protocol::{ClientClock, Session, TcpTimestamp};
+use commit_channel::PostgresEnd;
+use read_protocol::{ClientClock, Lease, Session, TcpTimestamp};
 use std::{
     cell::{Cell, RefCell},
     ffi::{CStr, c_int},
@@ -57,26 +58,37 @@ fn get_boot_time() -> Duration {
     Duration::from_nanos(commit_channel::get_boot_time_nanoseconds())
 }
 
-fn record_input(input: &[u8], origin: InputOrigin) {
-    let Some(channel) = get_channel() else { return };
+fn get_lease(channel: &PostgresEnd, is_client_remote: bool) -> Lease {
+    match crate::replica::get_follower() {
+        Some(_) => crate::replica::get_staleness_lease(channel),
+        None => channel.get_lease(is_client_remote),
+    }
+}
+
+/// Returns whether the client's clock puts `input` within the lease.
+fn record_input(input: &[u8], origin: InputOrigin) -> bool {
+    let Some(channel) = get_channel() else {
+        return false;
+    };
     IS_INPUT_UNANSWERED.set(true);
     channel.record_request(PROCESS_ID.with(|id| *id));
-    if crate::replica::get_follower().is_some() {
-        return;
-    }
-    let (now, lease) = (get_boot_time(), channel.get_lease(origin.is_remote));
+    let (now, lease) = (get_boot_time(), get_lease(channel, origin.is_remote));
     let is_within_lease = CLIENT_CLOCK
         .with_borrow_mut(|clock| clock.check_input(origin.timestamp, now, lease))
         && channel.is_client_clock_trusted();
+    if crate::replica::get_follower().is_some() {
+        return is_within_lease && origin.is_remote && !lease.duration.is_zero();
+    }
     if SESSION.with_borrow_mut(|session| session.record_input(input, now, is_within_lease)) {
         channel.request_verification(now);
     }
+    is_within_lease
 }
 
 /// Waits until `input`, which has just arrived, may be processed.
 pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<(), SessionEnd> {
     crate::invalidations::record_current_caches();
-    record_input(input, origin);
+    let is_within_lease = record_input(input, origin);
     cancellation::clear_cancellation();
     crate::decoding::select_candidate(input);
     // SAFETY: only this process and its signal handlers use the variable.
@@ -86,8 +98,8 @@ pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<()
     HAS_POSTPONED_CANCEL.set(false);
     row_waits::admit_transaction();
     drain::hold_session(socket);
-    let result =
-        wait_for_lease(socket).and_then(|()| crate::replica::wait_for_read_index(socket, input));
+    let result = wait_for_lease(socket)
+        .and_then(|()| crate::replica::wait_for_read_index(socket, input, is_within_lease));
     if cancel_flag.fetch_or(earlier_flag, Relaxed) != 0 {
         HAS_DEFERRED_CANCEL.set(true);
     }
@@ -147,7 +159,7 @@ pub fn hold_output(socket: c_int, output: &[u8]) -> Result<(), SessionEnd> {
     wait_for_lease(socket)?;
     SESSION.with_borrow_mut(|session| session.record_output(output));
     if let Some(channel) = get_channel() {
-        let lag_nanoseconds = channel.get_lease(true).clock_lag_nanoseconds;
+        let lag_nanoseconds = get_lease(channel, true).clock_lag_nanoseconds;
         CLIENT_CLOCK.with_borrow_mut(|clock| clock.record_reply(get_boot_time(), lag_nanoseconds));
     }
     IS_INPUT_UNANSWERED.set(false);

@@ -11,7 +11,7 @@ mod snapshots;
 mod worker;
 
 pub use horizons::HeldHorizons;
-pub use reads::{define_settings, end_blocked_conflict, wait_for_read_index};
+pub use reads::{define_settings, end_blocked_conflict, get_staleness_lease, wait_for_read_index};
 pub use worker::run_worker;
 
 use crate::abi::{B_STARTUP, MyBackendType};

@@ -3,6 +3,8 @@
 use super::catalog_changes::get_invalidation_count;
 use crate::abi::*;
 use crate::commit::{SessionEnd, get_channel, wait_while_connected};
+use commit_channel::{ClockReading, PostgresEnd};
+use read_protocol::Lease;
 use std::{
     cell::Cell,
     ffi::{c_char, c_int},
@@ -10,12 +12,14 @@ use std::{
     sync::atomic::Ordering::SeqCst,
     time::Duration,
 };
-use types::Lsn;
+use types::{Lsn, Timestamp};
 
 /// Bounds the delay of a signal that arrives just before a sleep.
 const SLEEP_DURATION_MAX: Duration = Duration::from_millis(20);
 /// How long a session with a recovery conflict may wait for its client to read, so as to fail with an error.
 const BLOCKED_SEND_DURATION_MAX: Duration = Duration::from_millis(50);
+/// Each reading renews the anchor of a client's clock, which expires after 4 s.
+const CLOCK_READING_AGE_MAX: Duration = Duration::from_secs(1);
 /// These messages take no snapshot. Replay may be waiting for the end of this session's transaction.
 const EXEMPT_INPUTS: [&[u8]; 6] = [
     b"Q\0\0\0\x0aBEGIN\0",
@@ -74,8 +78,30 @@ pub fn define_settings() {
     }
 }
 
+/// Returns for how long after `reading` the replayed log satisfies the session's staleness, on the log nodes' clocks.
+fn find_remaining_staleness(reading: ClockReading) -> Option<Duration> {
+    let replayed_clock = super::get_follower()?.replayed_clock.load(SeqCst);
+    let age = Timestamp(reading.highest_clock).duration_since(Timestamp(replayed_clock));
+    get_staleness().checked_sub(age).filter(|it| !it.is_zero())
+}
+
+/// A request that was sent within this lease needs no further log. Its duration is zero if there is none.
+pub fn get_staleness_lease(channel: &PostgresEnd) -> Lease {
+    let reading = channel.get_clock_reading();
+    Lease {
+        requested_at: reading.started_at,
+        duration: find_remaining_staleness(reading).unwrap_or_default(),
+        clock_lag_nanoseconds: reading.lag_nanoseconds,
+    }
+}
+
 /// `input` has just arrived. A recovery conflict ends the session here, as it ends an idle one.
-pub fn wait_for_read_index(socket: c_int, input: &[u8]) -> Result<(), SessionEnd> {
+/// `is_within_lease` says that the client's clock puts it within the lease of [`get_staleness_lease`].
+pub fn wait_for_read_index(
+    socket: c_int,
+    input: &[u8],
+    is_within_lease: bool,
+) -> Result<(), SessionEnd> {
     // Before the first read index, only the host's own checks connect.
     let has_clients = super::get_follower().is_some_and(|it| it.read_index.load(SeqCst) != 0);
     if !has_clients || EXEMPT_INPUTS.contains(&input) {
@@ -83,7 +109,7 @@ pub fn wait_for_read_index(socket: c_int, input: &[u8]) -> Result<(), SessionEnd
         return Ok(());
     }
     let now = Duration::from_nanos(commit_channel::get_boot_time_nanoseconds());
-    wait_for_replay(socket, now)?;
+    wait_for_replay(socket, now, is_within_lease)?;
     LATEST_INPUT.set((now, get_staleness()));
     // A transaction accepts invalidations only at its start and with each new lock. `secure_read` checks
     // this flag when `recv` has returned.
@@ -115,7 +141,7 @@ unsafe extern "C" fn put_message(
             // Outside a transaction, the session delays no redo, and its statement can no longer fail.
             let is_in_transaction = IsTransactionState();
             QueryCancelHoldoffCount += u32::from(!is_in_transaction);
-            if wait_for_replay(socket, arrival_time).is_err() {
+            if wait_for_replay(socket, arrival_time, false).is_err() {
                 crate::client::end_cancelled_session();
             }
             QueryCancelHoldoffCount -= u32::from(!is_in_transaction);
@@ -162,42 +188,67 @@ pub fn end_blocked_conflict(socket: c_int) -> Result<(), SessionEnd> {
 /// Waits for the commits that the current staleness requires for input that arrived at `arrival_time`.
 ///
 /// Raises an error for a cancellation, unless PostgreSQL holds those off, as it does while it reads a command.
-fn wait_for_replay(socket: c_int, arrival_time: Duration) -> Result<(), SessionEnd> {
+fn wait_for_replay(
+    socket: c_int,
+    arrival_time: Duration,
+    is_within_lease: bool,
+) -> Result<(), SessionEnd> {
     let (Some(follower), Some(channel)) = (super::get_follower(), get_channel()) else {
         return Ok(());
     };
     let staleness = get_staleness();
-    let oldest_time = arrival_time.saturating_sub(staleness);
-    // The host stores a read index before its time, so the index covers that time.
+    // The host stores a read index before its times, so the index covers those times.
     let load_round = || {
         let time = channel.get_verified_time();
-        (time, Lsn(follower.read_index.load(SeqCst)))
+        let clock = follower.read_index_clock.load(SeqCst);
+        (time, clock, Lsn(follower.read_index.load(SeqCst)))
     };
     if !staleness.is_zero() {
-        // A round that starts early keeps a busy session from ever waiting.
+        // This machine may have been frozen together with its clock, so another's must confirm the bound.
+        if is_within_lease {
+            let age_max = (staleness / 8).min(CLOCK_READING_AGE_MAX);
+            channel.request_clock_reading(arrival_time.saturating_sub(age_max));
+        } else {
+            wait_interruptibly(socket, |timeout| {
+                channel.wait_for_clock_reading(arrival_time, timeout)
+            })?;
+        }
+        // A round that starts early keeps a busy session from ever waiting for replay.
         channel.request_verification(arrival_time.saturating_sub(staleness / 2));
-        let (time, index) = load_round();
+        let (time, clock, index) = load_round();
         if follower.get_replayed_lsn() >= index {
             follower.replayed_time.fetch_max(time, SeqCst);
+            follower.replayed_clock.store(clock, SeqCst);
         }
-        if follower.replayed_time.load(SeqCst) > oldest_time.as_nanos() as u64 {
+        let oldest_time = arrival_time.saturating_sub(staleness);
+        if follower.replayed_time.load(SeqCst) > oldest_time.as_nanos() as u64
+            && (is_within_lease || find_remaining_staleness(channel.get_clock_reading()).is_some())
+        {
             return Ok(());
         }
     }
-    let round = Cell::new(None);
+    let index = Cell::new(None);
+    wait_interruptibly(socket, |timeout| {
+        if index.get().is_none() && channel.wait_for_verification(arrival_time, timeout) {
+            index.set(Some(load_round().2));
+        }
+        index
+            .get()
+            .is_some_and(|index| follower.wait_for_replay(index, timeout))
+    })
+}
+
+fn wait_interruptibly(
+    socket: c_int,
+    wait_once: impl Fn(Duration) -> bool,
+) -> Result<(), SessionEnd> {
     wait_while_connected(socket, |timeout| {
-        let timeout = timeout.min(SLEEP_DURATION_MAX);
         // SAFETY: no value with a destructor is live.
         unsafe {
             if (&raw const InterruptPending).read_volatile() != 0 {
                 ProcessInterrupts();
             }
         }
-        if round.get().is_none() && channel.wait_for_verification(oldest_time, timeout) {
-            round.set(Some(load_round()));
-        }
-        round
-            .get()
-            .is_some_and(|(_, index)| follower.wait_for_replay(index, timeout))
+        wait_once(timeout.min(SLEEP_DURATION_MAX))
     })
 }
