@@ -1,17 +1,29 @@
-# A paused worker committed an undo after its token was revoked (partly open)
+# A paused undo committed after its token was revoked
 
 **Found by** an independent model that checked [the earlier fix](revoked-token-finishes-stream.md).
 
 **Cause.** Nothing bounded the time between the check of the token and the `COMMIT`.
 
-**Fix.** The worker reads the server's clock before the check. The message with the `COMMIT` first fails if 0.5 s have passed, and the worker then returns to a savepoint and checks again, for up to 30 s.
+**First fix, removed.** PostgreSQL compared its clock with a deadline of 0.5 s from before the check, in the message of the `COMMIT`. Every comparison with a clock has a last instruction after it,
+so a pause of PostgreSQL still let the undo commit. And every undo failed if each check took over 0.5 s, also one without a token.
 
-**Rejected.** `idle_in_transaction_session_timeout` would discard the whole undo after one slow check.
+**Fix.** No clock is involved. Before its `COMMIT`, a token's undo enters the branch's `undo_commits`, in a compare-and-swap that checks the token. It leaves once the server has answered.
+A revocation writes the same record, so it either precedes the entry and refuses it, or finds it. It then waits for 10 s, and otherwise fences the writer and starts the next one, which decides a commit record that only one log node has.
+A job is not cancelled during its commit, because its outcome would stay unknown.
 
-**Cost.** One more round trip for each applied undo.
+| Rejected | Why |
+|---|---|
+| Fence at every revocation | Ends every branch's sessions |
+| Ask every running compute to end its undos | Each revocation would depend on all hosts, and a paused backend obeys no signal |
+| An object for each commit | Needs its own cleanup, backup and bucket policy |
+| Drop an entry when the writer generation rises | That commit record can still be undecided |
 
-**Still open.** A pause of PostgreSQL after that comparison, or of the controller between its read of the record and its note of that time. Every comparison with a clock has a last instruction after it, so only a fence closes the first,
-and that would end the branch's sessions at every revocation. Dating the evidence from the read's start would close the second, but no token could then commit an undo while the store takes over 0.5 s.
-Both are left to try, and neither was built.
+**The controller's pause.** A job dated its confirmation of the token from the end of the read, so a pause before that end let later chunks pass unchecked. It now dates it from the start.
+A check that starts after a chunk has arrived is valid for that chunk however long it takes: the chunk was computed before the revocation returned, like one that the network holds.
 
-**Tests.** `pause_after_the_check_repeats_it`. `pause_within_the_commit_repeats_the_check` is expected to fail.
+**Cost.** Two writes of the record for each undo that a token applies, one of them awaited. That undo fails if the object store fails before its `COMMIT`. An entry that a failure has left makes the next revocation
+take 10 s and restart that compute. While a read of the record takes over 0.5 s, each chunk of a token's response waits for one. An undo without a token has one round trip less.
+The entry needs format version 4. Before that, the undo checks its token once, and 0.2.0 does not check it.
+
+**Tests.** `revocation_restarts_a_compute_only_for_an_undo_that_is_paused_in_its_commit` stops a real backend inside its `COMMIT`, and replaces the two tests of the deadline.
+`check_that_outlasts_a_revocation_confirms_no_later_call`, and `undo_commits::` in the catalog's tests.

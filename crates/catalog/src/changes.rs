@@ -151,6 +151,7 @@ impl TenantRecord {
             start: new.start,
             restored_instant: new.parent.zip(new.restored_time),
             cut_bounds: Vec::new(),
+            undo_commits: Vec::new(),
             horizon: Horizon {
                 time: Timestamp::ZERO,
                 cut: new.start,

@@ -88,6 +88,9 @@ pub struct BranchRecord {
     /// By ascending time, from the horizon on. Needs format version 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cut_bounds: Vec<crate::CutBound>,
+    /// Those of API tokens, the oldest first. Needs format version 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undo_commits: Vec<crate::UndoCommit>,
     pub horizon: Horizon,
     pub log_configuration: LogConfiguration,
     pub compute_host: NodeAddress,

@@ -139,6 +139,7 @@ impl TenantRecord {
                     parent: None,
                     restored_instant: None,
                     cut_bounds: Vec::new(),
+                    undo_commits: Vec::new(),
                     protection: Protection::None,
                     continuation: None,
                     ..BranchRecord::clone(&template)
@@ -209,6 +210,7 @@ impl TenantRecord {
             start: end.point,
             restored_instant: None,
             cut_bounds: Vec::new(),
+            undo_commits: Vec::new(),
             promotion_lsn: None,
             upgrade: branch.upgrade.filter(|it| it.end_lsn <= end.point.lsn),
             closure_renewal_count: 0,

@@ -40,6 +40,7 @@ pub mod shards;
 pub mod shedding;
 pub mod successors;
 mod takeovers;
+pub mod undo_commits;
 pub mod upgrade;
 mod versions;
 pub mod window;

@@ -11,7 +11,7 @@ use control_protocol::{
     error::{Error, Result},
     fork, logs,
     records::{READ_TIMEOUT, RECORD_AGE_MAX},
-    revocations,
+    revocations, undo_commits,
 };
 use std::{pin::pin, sync::Arc, time::Duration};
 use types::FormatVersion;
@@ -211,7 +211,7 @@ pub async fn create_token(
     Ok(token.ok_or(Refusal::RemovedResult { subject: "token" })?)
 }
 
-/// Returns once no controller accepts any of the tenant's tokens.
+/// Returns once no controller accepts any of the tenant's tokens, and none of their undos can commit.
 pub async fn revoke_tokens(
     controller: &Controller,
     name: &str,
@@ -231,6 +231,12 @@ pub async fn revoke_tokens(
     result.map_err(|error| {
         Error::new_unavailable(format!(
             "the tokens are revoked, but a controller without the object store may still accept them; repeat the revocation: {error}"
+        ))
+    })?;
+    let result = undo_commits::end_undo_commits(controller, &tenant).await;
+    result.map_err(|error| {
+        Error::new_unavailable(format!(
+            "the tokens are revoked, but an undo that one of them has started may still commit; repeat the revocation: {error}"
         ))
     })
 }

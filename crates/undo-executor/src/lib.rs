@@ -4,7 +4,6 @@
 //! values are compared by the tables' own operators and no row stays in this process's memory.
 
 pub mod applied_requests;
-mod commit;
 pub mod conditions;
 mod conflicts;
 mod converted_columns;
@@ -197,9 +196,7 @@ impl Executor<'_> {
         }
         match snapshots {
             _ if !result.is_applied => session.run_statements("ROLLBACK").await?,
-            Some(snapshots) => {
-                commit::commit_after_check(session, || snapshots.confirm_authority()).await?
-            }
+            Some(snapshots) => snapshots.commit_transaction(session).await?,
             None => session.run_statements("COMMIT").await?,
         }
         if mode == UndoMode::Sql && result.error.is_none() {

@@ -37,8 +37,8 @@ pub trait Snapshots: Sync {
     fn resolve_changes(&self, query: ChangeQuery) -> BoxFuture<'_, Result<ChangeSet>>;
     /// Reads row versions from their pages. Returns the `xmin` of each, and the texts of `query.expressions`.
     fn read_versions(&self, query: VersionQuery) -> BoxFuture<'_, Result<Vec<VersionTexts>>>;
-    /// Fails unless the undo may still commit.
-    fn confirm_authority(&self) -> BoxFuture<'_, Result<()>>;
+    /// Commits the undo's transaction in `session`, unless its API token is revoked.
+    fn commit_transaction<'a>(&'a self, session: &'a Session) -> BoxFuture<'a, Result<()>>;
     /// Returns the end of the commits that the session of the undo's transaction can see.
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>>;
     /// Returns a record boundary, at most `lsn`, that precedes every retained record of transaction `full_xid`.

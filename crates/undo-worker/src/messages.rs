@@ -71,6 +71,8 @@ rpc::define_requests! {
     CloseDatabase => (),
     ResolveHead => Cut,
     GetBranchSpec => BranchSpec,
+    BeginCommit => (),
+    EndCommit => (),
     RouteChangeQuery => (NodeAddress, ResolveChanges),
     ConfirmRetention => (),
     FindFirstRecord => Lsn,
@@ -95,6 +97,14 @@ pub struct ResolveHead;
 
 #[derive(Serialize, Deserialize)]
 pub struct GetBranchSpec;
+
+/// Fails if the job's token is revoked. Otherwise no revocation returns before the commit's end. Needs format version 4.
+#[derive(Serialize, Deserialize)]
+pub struct BeginCommit;
+
+/// The server has answered the `COMMIT`, or will get none.
+#[derive(Serialize, Deserialize)]
+pub struct EndCommit;
 
 /// Returns the request that covers every commit which was acknowledged before the call, and its page node.
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,9 @@
 //! The past states of an undo's database.
 
 use crate::branch::{Branch, MAINTENANCE_DATABASE};
-use crate::messages::{Cut, FindFirstRecord, GetBranchSpec, ReadSequenceExtrema, ResolveHead};
+use crate::messages::{
+    BeginCommit, Cut, EndCommit, FindFirstRecord, GetBranchSpec, ReadSequenceExtrema, ResolveHead,
+};
 use futures::{FutureExt, future::BoxFuture};
 use outcomes::ErrorCode;
 use parking_lot::Mutex;
@@ -28,6 +30,8 @@ pub struct SnapshotComputes<'a> {
     pub head: Cut,
     /// The undo's transaction runs on the branch, and so sees later commits.
     pub is_live: bool,
+    /// The cluster has format version 4, so the controller answers `BeginCommit`.
+    pub announces_commit: bool,
     pub databases: Mutex<Vec<(Lsn, Arc<OnceCell<ServiceDatabase>>)>>,
 }
 
@@ -130,9 +134,27 @@ impl Snapshots for SnapshotComputes<'_> {
         read.boxed()
     }
 
-    /// The controller checks the job's token in this call, which those of earlier releases also answer.
-    fn confirm_authority(&self) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async { self.branch.call_controller(GetBranchSpec).await.map(drop) })
+    fn commit_transaction<'a>(&'a self, session: &'a Session) -> BoxFuture<'a, Result<()>> {
+        let commit = async move {
+            if !self.announces_commit {
+                // The controller checks the job's token in this call, which those of earlier releases also answer.
+                self.branch.call_controller(GetBranchSpec).await?;
+                return session.run_statements("COMMIT").await;
+            }
+            let permission = self.branch.call_controller(BeginCommit).await;
+            let is_sent = permission.is_ok();
+            let result = match permission {
+                Ok(()) => session.run_statements("COMMIT").await,
+                refusal => refusal,
+            };
+            // After a lost connection, the server may still commit.
+            if !is_sent || result.is_ok() || session.run_statements("ROLLBACK").await.is_ok() {
+                // If this fails, the next revocation restarts the compute.
+                let _ = self.branch.call_controller(EndCommit).await;
+            }
+            result
+        };
+        commit.boxed()
     }
 
     fn resolve_head(&self) -> BoxFuture<'_, Result<Cut>> {

@@ -146,6 +146,7 @@ impl Undo {
             is_live: self.task.mode == UndoMode::Apply,
             database_oid: database.map_or(0, |(oid, _)| *oid),
             head,
+            announces_commit: self.task.options.excludes_earlier_workers,
             databases: Default::default(),
         };
         let mut result = match read_applied_result(&target, &self.task.options).await? {

@@ -1,8 +1,10 @@
 //! A revoked token obtains nothing, and refused requests are limited and audited.
 
+use catalog::Catalog;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
-use test_cluster::{TestCluster, get_current_time, query_i64, query_rows, wait_until};
+use std::time::Duration;
+use test_cluster::{Signal, TestCluster, get_current_time, query_i64, query_rows, wait_until};
 
 use crate::{access::build_request, preconditions::send_with_key, rest_api::send_request};
 
@@ -24,7 +26,7 @@ async fn request_that_outlasts_its_token_obtains_no_later_url() {
         let request = build_request(&cluster, "PUT", path, token["token"].as_str());
         let response = tokio::spawn(send_request(request));
         // If the request starts later than this, it is refused at its authentication.
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
         cluster.clear_faults().await;
         for command in commands {
             cluster
@@ -91,6 +93,78 @@ async fn running_undo_and_comparison_end_with_their_token() {
     wait_until("the undo has ended", async || !is_undo_writing().await).await;
     let sql = "SELECT balance::int8 FROM accounts";
     assert_eq!(query_i64(&client, sql).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_restarts_a_compute_only_for_an_undo_that_is_paused_in_its_commit() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    let client = main.connect_client().await;
+    let sql = "CREATE TABLE accounts (id int PRIMARY KEY, balance int8); INSERT INTO accounts VALUES (1, 10)";
+    query_rows(&client, sql).await;
+    let start_undo = async || {
+        let token = (cluster.run_command(&["tenant", "create-token", "shop"])).await;
+        let since = get_current_time().to_string();
+        query_rows(&client, "UPDATE accounts SET balance = 0").await;
+        let body =
+            json!({"since": since, "until": get_current_time().to_string(), "mode": "apply"});
+        let path = "/v1/tenants/shop/undo";
+        let request = build_request(&cluster, "POST", path, token["token"].as_str());
+        request.json(&body).send().await.unwrap()
+    };
+    let (revocation, read_balance) = (
+        ["tenant", "revoke-tokens", "shop"],
+        "SELECT balance FROM accounts",
+    );
+    let catalog = Catalog::new(&cluster.connect_object_store());
+    let has_no_commit = async || {
+        let tenant = catalog.get_tenant("shop", Duration::ZERO).await.unwrap();
+        tenant.iter_branches().all(|it| it.undo_commits.is_empty())
+    };
+
+    // No check of the token has a deadline.
+    let latency = ["--latency-ms", "600", "--prefix", "catalog/"];
+    cluster.inject_faults(&latency).await;
+    let text = start_undo().await.text().await.unwrap();
+    cluster.clear_faults().await;
+    wait_until("the commit has left the record", has_no_commit).await;
+    cluster.run_command(&revocation).await;
+    assert_eq!(query_i64(&client, read_balance).await, 10, "{text}");
+
+    // An undo fires no trigger of the tenant's tables.
+    const LEDGER: &str = "information_schema.bunting_undo";
+    let operator = cluster.connect_as_operator(&main).await;
+    let sql = format!(
+        "CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+            SET lock_timeout = 0 SET deadlock_timeout = '1h' SET client_connection_check_interval = 0
+            AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER wait_for_lock AFTER INSERT ON {LEDGER} INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION wait_for_lock();
+        ALTER TABLE {LEDGER} ENABLE ALWAYS TRIGGER wait_for_lock; SELECT pg_advisory_lock(1)"
+    );
+    query_rows(&operator, &sql).await;
+    let _response = start_undo().await;
+    let find_waiter =
+        "SELECT coalesce(max(pid), 0)::int8 FROM pg_stat_activity WHERE wait_event = 'advisory'";
+    let is_waiting = async || query_i64(&operator, find_waiter).await > 0;
+    wait_until("the undo waits in its commit", is_waiting).await;
+    let pid = query_i64(&operator, find_waiter).await;
+    let processes = cluster.get_process_tree("compute-1");
+    let backend = processes
+        .iter()
+        .find(|it| i64::from(it.pid) == pid)
+        .unwrap();
+    backend.send_signal(Signal::STOP).unwrap();
+    query_rows(&operator, "SELECT pg_advisory_unlock(1)").await;
+
+    cluster.run_command(&revocation).await;
+    // The restart may have killed it.
+    let _ = backend.send_signal(Signal::CONT);
+    let client = main.wait_for_connection().await;
+    // The lock waits for an undo that is still running.
+    query_rows(&client, "BEGIN; LOCK accounts").await;
+    assert_eq!(query_i64(&client, read_balance).await, 0);
+    assert!(has_no_commit().await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,5 +8,6 @@ mod recovery;
 mod requests;
 mod resets;
 mod restores;
+mod undo_commits;
 mod updates;
 mod upgrades;

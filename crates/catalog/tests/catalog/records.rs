@@ -35,6 +35,7 @@ fn build_branch(id: u64, state: BranchState) -> (BranchId, Arc<BranchRecord>) {
         is_promotion_pending: false,
         restored_instant: None,
         cut_bounds: Vec::new(),
+        undo_commits: Vec::new(),
         promotion: Some((OperationId(13), BranchId(14))),
         created_at: Timestamp(15),
         expires_at: Some(Timestamp(16)),

@@ -2,11 +2,11 @@
 
 use super::{JOBS, JobBranch};
 use control_protocol::error::{Error, Result};
-use control_protocol::logs;
+use control_protocol::{Storage, logs};
 use rpc::{Router, lineage::ResolveChanges};
 use undo_worker::messages::{
-    CloseDatabase, ConfirmRetention, Cut, FindFirstRecord, GetBranchSpec, JobCall,
-    ListDivergedBlocks, OpenDatabase, ReadSequenceExtrema, ResolveHead, RouteChangeQuery,
+    BeginCommit, CloseDatabase, ConfirmRetention, Cut, EndCommit, FindFirstRecord, GetBranchSpec,
+    JobCall, ListDivergedBlocks, OpenDatabase, ReadSequenceExtrema, ResolveHead, RouteChangeQuery,
 };
 
 fn add_call<R: rpc::Request, F>(
@@ -42,7 +42,7 @@ pub fn create_router() -> Router {
     router = add_call(
         router,
         async |JobBranch { job, id }: JobBranch, _: GetBranchSpec| {
-            // An undo makes this call before its commit.
+            // Below format version 4, an undo makes this call before its commit.
             if let Some(token) = &job.token {
                 token.check_token().await?;
             }
@@ -51,6 +51,8 @@ pub fn create_router() -> Router {
                 .build_branch_spec(job.tenant.get_live_branch(id)?))
         },
     );
+    router = add_call(router, begin_commit);
+    router = add_call(router, end_commit);
     router = add_call(router, route_change_query);
     router = add_call(router, confirm_retention);
     router = add_call(
@@ -107,6 +109,30 @@ async fn open_database(
     let (database_id, route) = (rand::random(), database.route.clone());
     job.databases.lock().insert(database_id, database);
     Ok((database_id, route))
+}
+
+async fn begin_commit(JobBranch { job, id }: JobBranch, _: BeginCommit) -> Result<()> {
+    let Some(token) = &job.token else {
+        return Ok(());
+    };
+    job.is_committing.send_replace(true);
+    let (job_id, hash) = (job.id, token.get_hash());
+    let update = (job.controller).update_tenant(&job.tenant, move |record| {
+        record.begin_undo_commit(id, job_id, &hash)
+    });
+    Ok(update.await.map(drop)?)
+}
+
+async fn end_commit(JobBranch { job, id }: JobBranch, _: EndCommit) -> Result<()> {
+    if job.is_committing.send_replace(false) {
+        let job_id = job.id;
+        // If the write fails, the next revocation removes the entry.
+        (job.controller).update_tenant_in_background(&job.tenant, move |record| {
+            record.end_undo_commit(id, job_id);
+            Ok(())
+        });
+    }
+    Ok(())
 }
 
 async fn resolve_head(JobBranch { job, id }: &JobBranch) -> Result<Cut> {

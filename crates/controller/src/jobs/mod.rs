@@ -19,7 +19,10 @@ use rpc::ingress::{self, ServiceLogin};
 use service_session::{ServiceDatabase, request_admission};
 use std::collections::{BTreeMap, HashMap};
 use std::{sync::Arc, time::Duration};
-use tokio::{io::DuplexStream, sync::mpsc};
+use tokio::{
+    io::DuplexStream,
+    sync::{mpsc, watch},
+};
 use tokio_util::either::Either;
 use types::{BranchId, FormatVersion};
 use undo_worker::messages::{Job, Task};
@@ -27,6 +30,7 @@ use undo_worker::messages::{Job, Task};
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(90);
 /// A client that stops reading must not hold its job for ever.
 const SEND_TIMEOUT: Duration = Duration::from_secs(600);
+const COMMIT_END_TIMEOUT: Duration = Duration::from_secs(60);
 const LOCAL_BUFFER_BYTES: usize = 64 << 10;
 
 /// The running jobs of this process, by ID.
@@ -35,6 +39,7 @@ static JOBS: Mutex<BTreeMap<u64, Arc<JobContext>>> = Mutex::new(BTreeMap::new())
 type WorkerStream = Either<rpc::Stream, DuplexStream>;
 
 pub struct JobContext {
+    id: u64,
     controller: Arc<Controller>,
     pub tenant: Arc<TenantRecord>,
     authority: Authority,
@@ -43,6 +48,8 @@ pub struct JobContext {
     lease: Option<HistoryLease>,
     /// The job commits changes on its branch.
     is_write: bool,
+    /// The tenant's record may list the job's commit, and only the worker can report its end.
+    is_committing: watch::Sender<bool>,
     databases: Mutex<HashMap<u64, ServiceDatabase>>,
 }
 
@@ -71,11 +78,13 @@ impl JobContext {
         let create_watch = |hash| TokenWatch::new(controller.clone(), tenant.name.clone(), hash);
         Self {
             token: request.expected.token.map(create_watch).map(Arc::new),
+            id: rand::random(),
             controller,
             tenant,
             authority: request.authority,
             lease,
             is_write: false,
+            is_committing: watch::Sender::new(false),
             databases: Mutex::default(),
         }
     }
@@ -113,7 +122,7 @@ impl JobContext {
     ) -> Result<impl Stream<Item = Bytes> + use<P>> {
         self.is_write = matches!(&task, Task::Undo(undo) if undo.mode == api::UndoMode::Apply);
         let context = Arc::new(self);
-        let registration = Registration(rand::random());
+        let registration = Registration(context.id);
         JOBS.lock().insert(registration.0, context.clone());
         let (mut stream, node_address) = context.start_worker(branch).await?;
         let client = context.controller.node.client.clone();
@@ -138,14 +147,23 @@ impl JobContext {
             }
         }
         let (sender, receiver) = mpsc::channel(1);
-        let token = context.token.clone();
+        let (token, mut commit_states) = (context.token.clone(), context.is_committing.subscribe());
         tokio::spawn(async move {
             let revocation = token.as_deref().map(TokenWatch::wait_for_revocation);
+            let cancellation = async {
+                let is_revoked = tokio::select! {
+                    Some(()) = OptionFuture::from(revocation) => true,
+                    () = sender.closed() => false,
+                };
+                // A commit without a known outcome makes a revocation restart the branch's compute.
+                let commit_end = commit_states.wait_for(|is_committing| !is_committing);
+                let _ = tokio::time::timeout(COMMIT_END_TIMEOUT, commit_end).await;
+                is_revoked
+            };
             let is_interrupted = tokio::select! {
                 result = forward_chunks(stream, &sender) => result.is_err(),
                 () = silence => true,
-                Some(()) = OptionFuture::from(revocation) => true,
-                () = sender.closed() => false,
+                is_revoked = cancellation => is_revoked,
             };
             drop((registration, permit));
             if is_interrupted {
