@@ -25,10 +25,25 @@ over twice the clock skew before the bound's time. Such a commit proves wrong cl
 **Cost.** A search first ignores the bounds, and needs up to three more requests only if its result passes one. Until the ignored bound's time, instants get no bound of their own.
 The simulated log has no checkpoint records, so the simulation never ignores a bound.
 
-**Still open.** A writer whose own clock is right can outlast the wrong ones. Its commits look like late ones, and stay hidden until a later writer commits before the bound's time. So do commits of the bound's last second.
+**Third fix.** The commits of a writer whose own clock is right, and which outlasts the wrong ones, look like late ones. So no bound is recorded while such a writer may run (`control-protocol/src/cut_clocks.rs`).
+The controller knows each host's clock from its pings. If that of the branch's host or of a successor's is behind the instant, the host must confirm that it runs no compute of the branch.
+The other hosts' clocks substitute for that of a host which has never answered. With right clocks this costs no request, and it changes neither a format nor the commit path.
 
-**Left to try.** The log nodes record their own time of each commit's arrival. A late commit arrives after the bound's time, and one under corrected clocks before it, whichever writer made it.
-That changes the formats of the journal and the archive, and was not built.
+| Rejected | Why |
+|---|---|
+| Record no bound if any host's clock is behind | One wrong host would leave late commits unbounded, which is a single fault |
+| Stop that writer, and record the bound | A restore would end its source's sessions |
+| Compare the bound with the time of the archive's objects | A copy of the bucket changes those times, and an upload can follow its commit by seconds |
 
-**Tests.** `instant_that_wrong_clocks_took_for_past_limits_no_later_restore` and `restore_is_exact_after_an_instant_was_opened_with_clocks_ahead`.
-`restore_is_exact_if_the_writer_has_outlasted_clocks_that_were_ahead` is expected to fail.
+**Still open.** Two cases remain, which no rule on the catalog and the log can close: each leaves the same record and log as a case with right clocks, in which the commit must stay hidden.
+
+| Case | Looks like |
+|---|---|
+| The controller knows no compute host with a right clock, and the writer runs on one that it cannot reach | A partition, after which that writer delivers a late commit |
+| A later writer first commits in the second before the bound's time | A writer that started just after the search, on a host whose clock is behind by the tolerated skew |
+
+**Left to try.** The log nodes record their own time of each commit's arrival. That would close the first case, and reduce the second to the skew between log nodes.
+It changes the formats of the journal and the archive on the commit path, and was not built.
+
+**Tests.** `instant_that_wrong_clocks_took_for_past_limits_no_later_restore`, `restore_is_exact_after_an_instant_was_opened_with_clocks_ahead` and `instant_that_is_future_for_a_running_writer_limits_no_later_restore`.
+`restore_is_exact_if_the_writer_has_outlasted_clocks_that_were_ahead` writes the bound of the first open case, and is expected to fail.

@@ -33,6 +33,8 @@ pub trait Clock {
     fn get_wall_time(&self) -> Timestamp;
     /// Returns a time that the log nodes confirm, and that no forward step of a clock advances.
     fn get_trusted_time(&self) -> Option<Timestamp>;
+    /// Returns an upper bound on the wall clock of each compute host that has ever answered, by name.
+    fn list_host_clocks(&self) -> std::collections::BTreeMap<String, Timestamp>;
     async fn sleep_for(&self, duration: Duration);
 }
 

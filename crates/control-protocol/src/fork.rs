@@ -9,6 +9,7 @@ use crate::{
     assignments,
     calls::call_while_up,
     clock::{RequestClock, run_until_timeout},
+    cut_clocks::may_record_cut,
     cut_search::{find_bounded_cut, send_cut_request},
     deleted_logs::is_log_deleted,
     error::{Error, Result},
@@ -24,7 +25,7 @@ use log_client::Head;
 use outcomes::ErrorCode;
 use rpc::page::{FindCut, ResolveLsn};
 use std::{sync::Arc, time::Duration};
-use types::{BranchId, CLOCK_SKEW_MAX, FormatVersion, LogPoint, Lsn, Timestamp};
+use types::{BranchId, CLOCK_SKEW_MAX, LogPoint, Lsn, Timestamp};
 
 const FORK_TIMEOUT: Duration = Duration::from_secs(55);
 const RETENTION_READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -200,14 +201,6 @@ pub async fn find_instant<'a>(
     })
 }
 
-/// A bound outlasts the clocks that have confirmed its time. One in the future would hide every commit
-/// until then, so the object store's clock and the monotonic one must agree too.
-fn may_record_cut(environment: &impl Environment, time: Timestamp) -> bool {
-    let trusted_time = environment.get_trusted_time();
-    environment.get_format_version() >= FormatVersion::V4
-        && trusted_time.is_none_or(|trusted_time| time <= trusted_time + CLOCK_SKEW_MAX)
-}
-
 /// Makes `cut`, which was found with the current record `tenant`, that of every later session and
 /// restore. Returns false if another request has decided the instant meanwhile.
 pub async fn record_instant(
@@ -217,10 +210,12 @@ pub async fn record_instant(
         mut found, head, ..
     }: InstantCut,
 ) -> Result<bool> {
-    if found.used_bound.is_some() || !may_record_cut(environment, found.cut.time) {
+    let branch = tenant.get_branch(found.branch)?;
+    if found.used_bound.is_some()
+        || !may_record_cut(environment, tenant, branch, found.cut.time).await
+    {
         return Ok(true);
     }
-    let branch = tenant.get_branch(found.branch)?;
     let archive = async {
         match head.filter(|head| head.archived.lsn < found.cut.lsn) {
             Some(head) => logs::archive_head(environment, &head).await.map(drop),
@@ -318,9 +313,12 @@ async fn try_fork(
     };
     let outcome = match futures::try_join!(prepare, archive) {
         Ok((new, ())) => {
-            let cut = (new.restored_time)
-                .filter(|time| may_record_cut(environment, *time))
-                .map(|time| range.describe_cut(time, new.start));
+            let cut = match new.restored_time {
+                Some(time) if may_record_cut(environment, &tenant, range.branch, time).await => {
+                    Some(range.describe_cut(time, new.start))
+                }
+                _ => None,
+            };
             publish_branch(environment, &tenant, source, request, new, cut).await
         }
         Err(failure) => Err(failure),

@@ -14,6 +14,7 @@ pub mod clock;
 pub mod closed_branches;
 pub mod computes;
 mod confirmation;
+mod cut_clocks;
 mod cut_search;
 pub mod deleted_logs;
 mod earlier_hosts;

@@ -59,6 +59,10 @@ impl Clock for Controller {
         self.health.get_trusted_time(&self.node)
     }
 
+    fn list_host_clocks(&self) -> std::collections::BTreeMap<String, Timestamp> {
+        self.health.list_host_clocks()
+    }
+
     async fn sleep_for(&self, duration: Duration) {
         tokio::time::sleep(duration).await;
     }

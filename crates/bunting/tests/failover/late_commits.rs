@@ -104,6 +104,43 @@ async fn instant_that_wrong_clocks_took_for_past_limits_no_later_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn instant_that_is_future_for_a_running_writer_limits_no_later_restore() {
+    let cluster = configure_cluster("--compute-hosts 1").start().await;
+    let (main, clock) = (cluster.create_tenant("shop").await, TestClock::create());
+    let client = main.wait_for_connection().await;
+    let create_table = "CREATE TABLE orders AS SELECT 1 AS id";
+    client.batch_execute(create_table).await.unwrap();
+    cluster.restore_branch(&main, get_current_time()).await;
+    let names = ["object-store", "log-1", "log-2", "log-3", "controller-1"];
+    let restart_nodes = async |environment: &[(&str, &str)]| {
+        for name in names.into_iter().rev() {
+            cluster.stop_node(name).await;
+        }
+        for name in names {
+            cluster.start_node_with_environment(name, environment).await;
+        }
+    };
+    clock.set_offset(jiff::SignedDuration::from_mins(10));
+    restart_nodes(&clock.get_environment()).await;
+    let future_time = (get_current_time() + jiff::SignedDuration::from_mins(9)).to_string();
+    let arguments = ["branch", "url", "shop", "main", "--at", &future_time];
+    wait_until("the instant is opened", async || {
+        cluster.try_run(&arguments).await.is_ok()
+    })
+    .await;
+    restart_nodes(&[]).await;
+
+    let client = main.wait_for_connection().await;
+    let insert = "INSERT INTO orders VALUES (2)";
+    client.batch_execute(insert).await.unwrap();
+    let copy = cluster.restore_branch(&main, get_current_time()).await;
+    assert_eq!(
+        query_i64(&copy.wait_for_connection().await, COUNT_SQL).await,
+        2
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restore_is_exact_after_an_instant_was_opened_with_clocks_ahead() {
     check_restore_under_future_bound(true).await;
 }

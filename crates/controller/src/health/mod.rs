@@ -75,6 +75,17 @@ impl Health {
         node.get_store_time_limit().min(Some(time))
     }
 
+    pub fn list_host_clocks(&self) -> std::collections::BTreeMap<String, Timestamp> {
+        let (nodes, now) = (self.nodes.lock(), Timestamp::now());
+        let hosts = nodes.0.iter();
+        hosts
+            .filter(|(_, node)| {
+                node.record.role == node::Role::ComputeHost && node.status.is_some()
+            })
+            .map(|(name, node)| (name.clone(), Timestamp(now.0 + node.clock_offset.1)))
+            .collect()
+    }
+
     /// Returns a time that the clock of each compute host that is up has reached.
     pub fn get_slowest_host_time(&self) -> Option<Timestamp> {
         let nodes = self.nodes.lock();

@@ -85,6 +85,11 @@ impl Clock for Controller {
         Some(self.world.get_true_wall_time())
     }
 
+    /// The trusted time is the true one here, so no host needs to contradict it.
+    fn list_host_clocks(&self) -> std::collections::BTreeMap<String, Timestamp> {
+        Default::default()
+    }
+
     async fn sleep_for(&self, duration: Duration) {
         self.world.scheduler.sleep(duration).await;
     }
