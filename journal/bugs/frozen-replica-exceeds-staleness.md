@@ -21,4 +21,11 @@ With `--read-verification auto`, the client's TCP timestamps replace that wait, 
 `a_replica_starts_beside_open_transactions_and_sees_every_acknowledged_commit` required that answer, which is the bug: the host cannot tell that case from a freeze.
 It now requires that such a read waits without the log nodes, and needs no round with them.
 
+The mean latency of `pgbench -S -c 1 -T 2` on a replica, in ms, beside 500 commits a second. The machine was saturated by other work and the builds differ, so compare only within a row.
+
+| Build | No staleness | 500 ms |
+|---|---|---|
+| Before, release | 2.73; 1.40; 1.60 | 0.17; 0.06; 0.11 |
+| After, the test profile, `quorum` | 3.98; 2.93; 2.38 | 1.76; 1.51; 1.17 |
+
 **Tests.** `frozen_replica_keeps_its_bound_although_the_client_is_frozen_too` and `frozen_replica_keeps_its_bound_by_the_clock_of_its_client`.

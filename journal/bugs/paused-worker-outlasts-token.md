@@ -8,7 +8,7 @@
 so a pause of PostgreSQL still let the undo commit. And every undo failed if each check took over 0.5 s, also one without a token.
 
 **Fix.** No clock is involved. Before its `COMMIT`, a token's undo enters the branch's `undo_commits`, in a compare-and-swap that checks the token. It leaves once the server has answered.
-A revocation writes the same record, so it either precedes the entry and refuses it, or finds it. It then waits for 10 s, and otherwise fences the writer and starts the next one, which decides a commit record that only one log node has.
+A revocation writes the same record, so it either precedes the entry and refuses it, or finds it. It then waits for 10 s, and otherwise kills and fences the writer and starts the next one, which decides a commit record that only one log node has.
 A job is not cancelled during its commit, because its outcome would stay unknown.
 
 | Rejected | Why |
@@ -16,6 +16,7 @@ A job is not cancelled during its commit, because its outcome would stay unknown
 | Fence at every revocation | Ends every branch's sessions |
 | Ask every running compute to end its undos | Each revocation would depend on all hosts, and a paused backend obeys no signal |
 | An object for each commit | Needs its own cleanup, backup and bucket policy |
+| Only the fence, without a kill before it | Built first. Its clean stop waits for the paused backend, and the test took 87 s instead of 25 s |
 | Drop an entry when the writer generation rises | That commit record can still be undecided |
 
 **The controller's pause.** A job dated its confirmation of the token from the end of the read, so a pause before that end let later chunks pass unchecked. It now dates it from the start.
