@@ -1,4 +1,6 @@
 -- One line for each table, catalog and sequence: a digest of its visible rows and their addresses.
+-- The planner evaluates index expressions, and one in the regression suite asserts that its caller is the table's owner.
+SET plpgsql.check_asserts = off;
 SELECT format(
     'SELECT %L, count(*), sum(hashtextextended(whole_row.ctid::text || (whole_row.*)::text, 0))
      FROM ONLY %s whole_row', oid::regclass, oid::regclass)
