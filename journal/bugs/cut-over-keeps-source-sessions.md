@@ -30,7 +30,7 @@ Three tests now reconnect after a failed attempt, or hold a sequence in a sessio
 
 | Guard | Without a superuser |
 |---|---|
-| An event trigger, or a change of a catalog's privileges | Refused by PostgreSQL |
+| An event trigger, or a change of a catalog's privileges | Tried as the database's owner: PostgreSQL refuses both |
 | A trigger, constraint, policy or `REVOKE` | A table's owner removes it with DDL, and none covers `ALTER TABLE` |
 | A lock | It ends with the command's session |
 | Another owner for every object | It needs `CREATEROLE` and all exclusive locks inside the stop, and changes what views, policies and `SECURITY DEFINER` functions allow |

@@ -68,12 +68,14 @@ unsafe extern "C" fn process_utility(
         }
         if !controls_transaction {
             crate::collations::check_loaded_collations();
+            crate::extensions::record_deferred_packages();
         }
         if is_top_level_set && !service_role::is_service_session() {
             confined_transactions::update_mode();
         }
         if runs_scripts {
             crate::extensions::finish_statement();
+            crate::extensions::reset_recorded_package((*statement).utilityStmt);
         }
         if drops_owned {
             crate::extensions::revoke_creator_grants((*statement).utilityStmt);

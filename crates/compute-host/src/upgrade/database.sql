@@ -21,4 +21,7 @@ BEGIN
             quote_ident(current_database()), definitions;
     END IF;
 END $$;
-COPY (SELECT json_object_agg(extname, extowner) FROM pg_extension) TO '{directory}/extensions-{index}'
+COPY (SELECT json_object_agg(extname, extowner) FROM pg_extension) TO '{directory}/extensions-{index}';
+COPY (
+    SELECT json_object_agg(extname, ARRAY(SELECT extname[byte_index]::int FROM generate_series(0, 63) byte_index)) FROM pg_extension
+) TO '{directory}/extension-names-{index}'

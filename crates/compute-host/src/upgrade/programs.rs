@@ -132,14 +132,16 @@ impl<'a> Programs<'a> {
         Ok(lines)
     }
 
-    /// Restores the owners of extensions, and fails if any owner, privilege or membership differs from the old server's.
+    /// Restores the owners and recorded packages of extensions, and fails if any owner, privilege or membership differs from the old server's.
     pub async fn complete_databases(&self, names: &[OsString]) -> anyhow::Result<()> {
         for (index, name) in names.iter().enumerate() {
             let owners = format_extension_update(&format!(
                 "(pg_read_file('{DIRECTORY_PATH}/extensions-{index}')::json ->> extname::text)::oid"
             ));
+            let packages = include_str!("extension_packages.sql")
+                .replace("{path}", &format_path(&format!("extension-names-{index}")));
             let script = format!(
-                "{owners}; {}",
+                "{owners}; {packages}; {}",
                 self.format_access_export(NEW_DIRECTORY, index)
             );
             self.run_script(self.versions[1], NEW_DIRECTORY, name, &script)

@@ -798,6 +798,7 @@ pub const XACT_XINFO_HAS_ORIGIN: u32 = 32;
 pub const XACT_XINFO_HAS_AE_LOCKS: u32 = 64;
 pub const XACT_XINFO_HAS_GID: u32 = 128;
 pub const XACT_XINFO_HAS_DROPPED_STATS: u32 = 256;
+pub const MinTransactionIdAttributeNumber: i32 = -2;
 pub const FirstLowInvalidHeapAttributeNumber: i32 = -7;
 pub const TTS_FLAG_EMPTY: u32 = 2;
 pub const TTS_FLAG_SHOULDFREE: u32 = 4;
@@ -953,6 +954,7 @@ pub const DependReferenceIndexId: u32 = 2674;
 pub const Anum_pg_depend_refclassid: u32 = 4;
 pub const Anum_pg_depend_refobjid: u32 = 5;
 pub const ExtensionRelationId: u32 = 3079;
+pub const ExtensionOidIndexId: u32 = 3080;
 pub const Anum_pg_extension_oid: u32 = 1;
 pub const Anum_pg_extension_extname: u32 = 2;
 pub const Anum_pg_extension_extversion: u32 = 6;
@@ -3964,6 +3966,13 @@ pub struct CreateStmt {
     pub tablespacename: *mut ffi::c_char,
     pub accessMethod: *mut ffi::c_char,
     pub if_not_exists: bool,
+}
+#[repr(C)]
+#[derive(Copy, Clone)]
+pub struct AlterExtensionStmt {
+    pub type_: NodeTag,
+    pub extname: *mut ffi::c_char,
+    pub options: *mut List,
 }
 pub const ROLESTMT_ROLE: RoleStmtType = 0;
 pub const ROLESTMT_USER: RoleStmtType = 1;
@@ -8466,11 +8475,23 @@ unsafe extern "C" {
     ) -> SysScanDesc;
     pub fn systable_getnext(sysscan: SysScanDesc) -> HeapTuple;
     pub fn systable_endscan(sysscan: SysScanDesc);
+    pub fn systable_inplace_update_begin(
+        relation: Relation,
+        indexId: Oid,
+        indexOK: bool,
+        snapshot: Snapshot,
+        nkeys: ffi::c_int,
+        key: *const ScanKeyData,
+        oldtupcopy: *mut HeapTuple,
+        state: *mut *mut ffi::c_void,
+    );
+    pub fn systable_inplace_update_finish(state: *mut ffi::c_void, tuple: HeapTuple);
     pub static mut MyProcNumber: ProcNumber;
     pub fn TransactionIdGetStatus(xid: TransactionId, lsn: *mut XLogRecPtr) -> XidStatus;
     pub static mut XactLastRecEnd: XLogRecPtr;
     pub static mut XactLastCommitEnd: XLogRecPtr;
     pub fn XLogFlush(record: XLogRecPtr);
+    pub fn RecoveryInProgress() -> bool;
     pub fn GetXLogInsertRecPtr() -> XLogRecPtr;
     pub fn GetSystemIdentifier() -> uint64;
     pub fn GetFlushRecPtr(insertTLI: *mut TimeLineID) -> XLogRecPtr;
@@ -8488,6 +8509,7 @@ unsafe extern "C" {
     pub fn RegisterSnapshot(snapshot: Snapshot) -> Snapshot;
     pub fn UnregisterSnapshot(snapshot: Snapshot);
     pub fn XidInMVCCSnapshot(xid: TransactionId, snapshot: Snapshot) -> bool;
+    pub fn HistoricSnapshotActive() -> bool;
     pub static mut NBuffers: ffi::c_int;
     pub static mut BufferBlocks: *mut ffi::c_char;
     pub static mut NLocBuffer: ffi::c_int;
@@ -8538,6 +8560,7 @@ unsafe extern "C" {
     pub fn GetCurrentCommandId(used: bool) -> CommandId;
     pub fn GetCurrentTransactionStartTimestamp() -> TimestampTz;
     pub fn GetCurrentTransactionNestLevel() -> ffi::c_int;
+    pub fn TransactionIdIsCurrentTransactionId(xid: TransactionId) -> bool;
     pub fn CommandCounterIncrement();
     pub fn StartTransactionCommand();
     pub fn CommitTransactionCommand();
@@ -8545,6 +8568,7 @@ unsafe extern "C" {
     pub fn RegisterXactCallback(callback: XactCallback, arg: *mut ffi::c_void);
     pub fn RegisterSubXactCallback(callback: SubXactCallback, arg: *mut ffi::c_void);
     pub fn xactGetCommittedChildren(ptr: *mut *mut TransactionId) -> ffi::c_int;
+    pub fn IsInParallelMode() -> bool;
     pub static TTSOpsMinimalTuple: TupleTableSlotOps;
     pub fn MakeSingleTupleTableSlot(
         tupdesc: TupleDesc,
@@ -8720,6 +8744,7 @@ unsafe extern "C" {
     pub fn defGetString(def: *mut DefElem) -> *mut ffi::c_char;
     pub static mut creating_extension: bool;
     pub static mut CurrentExtensionObject: Oid;
+    pub fn get_extension_oid(extname: *const ffi::c_char, missing_ok: bool) -> Oid;
     pub fn ResetPlanCache();
     pub fn CreateCachedPlan(
         raw_parse_tree: *mut RawStmt,
@@ -8808,11 +8833,12 @@ unsafe extern "C" {
     pub fn SPI_finish() -> ffi::c_int;
     pub fn SPI_execute(src: *const ffi::c_char, read_only: bool, tcount: ffi::c_long)
         -> ffi::c_int;
-    pub fn SPI_getvalue(
+    pub fn SPI_getbinval(
         tuple: HeapTuple,
         tupdesc: TupleDesc,
         fnumber: ffi::c_int,
-    ) -> *mut ffi::c_char;
+        isnull: *mut bool,
+    ) -> Datum;
     pub fn GetDatabaseEncoding() -> ffi::c_int;
     pub fn GetDatabaseEncodingName() -> *const ffi::c_char;
     pub fn pg_client_to_server(s: *const ffi::c_char, len: ffi::c_int) -> *mut ffi::c_char;

@@ -5,11 +5,12 @@
 //! Their scripts were not written for that, so they run under [`script_guard`], as do those of the
 //! extensions that are trusted anyway.
 
+mod packages;
 mod script_guard;
 mod versions;
 
 pub use script_guard::{check_object_access, check_relations};
-pub use versions::check_function_version;
+pub use versions::{check_function_version, record_deferred_packages, reset_recorded_package};
 
 use crate::abi::{self, Node, Oid};
 use crate::report::{Level, Report};

@@ -10,6 +10,7 @@ mod redo;
 mod snapshots;
 mod worker;
 
+pub use catalog_changes::get_invalidation_count;
 pub use horizons::HeldHorizons;
 pub use reads::{define_settings, end_blocked_conflict, get_staleness_lease, wait_for_read_index};
 pub use worker::run_worker;

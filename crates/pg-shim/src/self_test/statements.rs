@@ -68,6 +68,11 @@ pub unsafe fn check_parse_trees() -> Outcome {
         let database = parse(c"CREATE DATABASE d").cast::<CreatedbStmt>();
         check!((*database).type_ == T_CreatedbStmt);
         check!(CStr::from_ptr((*database).dbname) == c"d");
+        let extension = parse(c"ALTER EXTENSION e UPDATE TO '1'").cast::<AlterExtensionStmt>();
+        check!((*extension).type_ == T_AlterExtensionStmt);
+        check!(CStr::from_ptr((*extension).extname) == c"e");
+        let option = get_first_element::<DefElem>((*extension).options);
+        check!(CStr::from_ptr((*option).defname) == c"new_version");
         let sequence = parse(c"ALTER SEQUENCE s START 1").cast::<AlterSeqStmt>();
         check!((*sequence).type_ == T_AlterSeqStmt);
         let option = get_first_element::<DefElem>((*sequence).options);
