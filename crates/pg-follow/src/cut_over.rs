@@ -196,14 +196,14 @@ fn catch_up(import: &Import, applier: &mut Applier) -> Result<Duration> {
 
 /// Returns once only a session that asks for `READ WRITE`, or that `is_accepted` covers, can write.
 fn stop_sessions(import: &Import, source: &Connection, is_accepted: bool) -> Result<()> {
-    let check = || match is_accepted {
-        true => Ok(()),
-        false => check_sessions(import, source, false),
-    };
     // Only the second check is complete, but after its failure a session can stay read-only.
-    check()?;
+    if !is_accepted {
+        check_sessions(import, source, false)?;
+    }
     set_read_only_default(import, source)?;
-    check()?;
+    if !is_accepted {
+        check_sessions(import, source, false)?;
+    }
     terminate_sessions(import, source)
 }
 
