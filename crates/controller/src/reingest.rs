@@ -1,6 +1,8 @@
 //! Holds a tenant's cleanup, and rebuilds its layers from the log. `docs/integrity.md` has the steps.
 //!
 //! No layer is dropped before the log that replaces it is verified, and has a second copy.
+//! The generation of those copies is the `reingest_count` from which the rewind starts. So the deletion
+//! after a rewind takes no copy that another reingest can still rewind with.
 //! A reingest that is interrupted leaves its hold, and is completed by another.
 
 use crate::{Controller, format_version::require_format, maintenance};
@@ -129,10 +131,11 @@ async fn release_hold(controller: &Controller, tenant: &TenantRecord) -> Result<
 
 /// Verifies and copies all that a rewind may need again. `tenant` has a hold.
 async fn secure_logs(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
-    let end_lsns = copy_verified_logs(controller, tenant, &HashMap::new()).await?;
+    let generation = tenant.reingest_count;
+    let end_lsns = copy_verified_logs(controller, tenant, generation, &HashMap::new()).await?;
     // The first pass can last for hours, in which a log can grow, wake from parking, or be created.
     let current = controller.get_current_tenant(&tenant.name).await?;
-    copy_verified_logs(controller, &current, &end_lsns).await?;
+    copy_verified_logs(controller, &current, generation, &end_lsns).await?;
     Ok(())
 }
 
@@ -140,6 +143,7 @@ async fn secure_logs(controller: &Controller, tenant: &TenantRecord) -> Result<(
 async fn copy_verified_logs(
     controller: &Controller,
     tenant: &TenantRecord,
+    generation: u32,
     start_lsns: &HashMap<BranchId, Lsn>,
 ) -> Result<HashMap<BranchId, Lsn>> {
     let branches = tenant.iter_branches().filter(|branch| !is_purging(branch));
@@ -150,7 +154,7 @@ async fn copy_verified_logs(
         let range = start_lsn..end_lsn.max(start_lsn);
         verify_log(controller, tenant, branch, range.clone()).await?;
         let archive = open_archive(controller, tenant, branch);
-        archive.create_copies(range.clone()).await?;
+        archive.create_copies(range.clone(), generation).await?;
         Ok((branch.id, range.end))
     });
     results.await.into_iter().collect()
@@ -179,14 +183,9 @@ fn open_archive(controller: &Controller, tenant: &TenantRecord, branch: &BranchR
 
 /// Follows the ingest after the rewind that `tenant` shows.
 async fn delete_log_copies(controller: &Controller, tenant: &TenantRecord) -> Result<()> {
-    // A later reingest still needs them, and deletes them itself.
-    let current = controller.get_current_tenant(&tenant.name).await?;
-    if current.reingest_count != tenant.reingest_count {
-        return Ok(());
-    }
     let results = map_branches(tenant.iter_branches(), async |branch| {
         let archive = open_archive(controller, tenant, branch);
-        Ok(archive.delete_copies_below(Lsn::MAX).await?)
+        Ok(archive.delete_copies_before(tenant.reingest_count).await?)
     });
     results.await.into_iter().collect()
 }
@@ -199,14 +198,22 @@ struct Rewind {
     kept_layer_count: u64,
 }
 
+/// `tenant` is the record whose logs are secured.
 async fn rewind_layers(
     controller: &Controller,
     tenant: Arc<TenantRecord>,
     since: Option<Timestamp>,
 ) -> Result<Rewind> {
+    let mut secured_count = tenant.reingest_count;
     for _ in 0..ATTEMPT_COUNT_MAX {
         let held = hold_cleanup(controller, &tenant).await?;
         let held = assignments::fail_over_or_wait(controller, held, None).await?;
+        // Another reingest has rewound, and deletes the copies when it ends.
+        if held.reingest_count != secured_count {
+            secure_logs(controller, &held).await?;
+            secured_count = held.reingest_count;
+            continue;
+        }
         if held.cleanup_hold.is_some()
             && let Some(rewind) = try_rewind(controller, &held, since).await?
         {

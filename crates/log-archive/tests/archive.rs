@@ -93,12 +93,12 @@ async fn listing_continues_past_one_page_and_ignores_foreign_keys() {
 async fn copies_are_no_part_of_the_archive_and_are_never_damaged_by_it() {
     let (objects, archive) = build_archive([0..100, 200..300]).await;
     let middle = upload_range(&archive, 100..200).await;
-    archive.create_copies(Lsn(50)..Lsn(200)).await.unwrap();
+    archive.create_copies(Lsn(50)..Lsn(200), 0).await.unwrap();
     damage_object(&objects, middle).await;
-    let result = archive.create_copies(Lsn(0)..Lsn(300)).await;
+    let result = archive.create_copies(Lsn(0)..Lsn(300), 0).await;
     assert!(matches!(result, Err(Error::Corrupt { .. })), "{result:?}");
     objects.delete_object(&middle.get_key(KEY)).await.unwrap();
-    let result = archive.create_copies(Lsn(0)..Lsn(300)).await;
+    let result = archive.create_copies(Lsn(0)..Lsn(300), 0).await;
     assert!(matches!(result, Err(Error::Missing { .. })), "{result:?}");
     assert_eq!(read_archive(&archive, 0).await.unwrap(), 100);
 
@@ -106,6 +106,22 @@ async fn copies_are_no_part_of_the_archive_and_are_never_damaged_by_it() {
     for (lsn, expected) in [(99, None), (100, Some(middle)), (199, Some(middle))] {
         let copy = archive.find_copy(Lsn(lsn)).await.unwrap();
         assert_eq!(copy.map(|(object, _)| object), expected, "{lsn}");
+    }
+}
+
+#[tokio::test]
+async fn deletion_of_earlier_copies_keeps_those_of_a_later_generation() {
+    let (objects, archive) = build_archive((0..600).map(|index| index * 8..index * 8 + 8)).await;
+    for generation in [9, 10] {
+        let copies = archive.create_copies(Lsn(0)..Lsn(4800), generation);
+        copies.await.unwrap();
+    }
+    for (end_generation, expected_count) in [(9, 1200), (10, 600), (11, 0)] {
+        archive.delete_copies_before(end_generation).await.unwrap();
+        let copies = objects.list_objects(&format!("log/{KEY}/-copies")).await;
+        assert_eq!(copies.unwrap().len(), expected_count);
+        let copy = archive.find_copy(Lsn(4799)).await.unwrap();
+        assert_eq!(copy.is_some(), expected_count > 0);
     }
 }
 

@@ -233,7 +233,12 @@ async fn read_durable_lsn(cluster: &TestCluster, database: &Database) -> Option<
 
 /// Returns a branch whose layers cover a log object that has no other copy, and that object's key.
 pub async fn create_parked_log() -> (TestCluster, Database, String) {
+    create_parked_log_with(&[]).await
+}
+
+async fn create_parked_log_with(arguments: &[&str]) -> (TestCluster, Database, String) {
     let cluster = TestCluster::builder()
+        .with_arguments(arguments.iter().copied())
         .with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms")
         .with_environment("BUNTING_PARK_AFTER", "300ms")
         .with_environment("BUNTING_PAGE_FLUSH_INTERVAL", "1s")
@@ -318,7 +323,7 @@ async fn reingest_repairs_a_log_object_that_is_damaged_after_its_verification() 
         list_copies()
             .await
             .iter()
-            .any(|copy| copy.key.ends_with(name))
+            .any(|copy| copy.key.contains(name))
     })
     .await;
     crate::damage::flip_bit(&cluster, &key);
@@ -345,4 +350,57 @@ async fn reingest_repairs_a_log_object_that_is_damaged_after_its_verification() 
     .await;
     wipe_caches(&cluster).await;
     database.check_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reingest_drops_no_layers_without_copies_after_a_concurrent_one_has_finished() {
+    let (cluster, database, key) = create_parked_log_with(&["--controllers=2"]).await;
+    let copy_prefix = format!("log/{}/-copies", database.infix);
+    let has_copy = async || {
+        let copies = list_objects(&cluster, &copy_prefix).await;
+        let name = key.rsplit('/').next().unwrap();
+        copies.iter().any(|copy| copy.key.contains(name))
+    };
+    let local = cluster.open_local_cluster();
+    let api_urls = local.get_api_urls();
+    let start_reingest = |index: usize| {
+        let url = format!("{}/v1/tenants/ledger/reingest", api_urls[index]);
+        let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        let request = builder
+            .build()
+            .unwrap()
+            .post(url)
+            .bearer_auth(local.get_api_token());
+        tokio::spawn(request.json(&serde_json::json!({})).send())
+    };
+    // The rewind waits for the end of this fault.
+    (cluster.inject_faults(&["--outage", "--method=PUT", "--prefix=manifests/"])).await;
+    let paused = start_reingest(1);
+    wait_until("the verified object is copied", has_copy).await;
+    cluster.pause_node("controller-2");
+    cluster.clear_faults().await;
+    wait_for_value("the other reingest succeeds", LONG_TIMEOUT, async || {
+        let response = start_reingest(0).await.unwrap().unwrap();
+        response.status().is_success().then_some(())
+    })
+    .await;
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let count_rewinds = async || {
+        let tenant = catalog.read_stored_tenant("ledger").await.unwrap();
+        tenant.reingest_count
+    };
+    let rewind_count = count_rewinds().await;
+
+    let prefix = format!("--prefix={copy_prefix}");
+    (cluster.inject_faults(&["--outage", "--method=DELETE", &prefix])).await;
+    cluster.resume_node("controller-2");
+    wait_for_value("the first one rewinds or ends", LONG_TIMEOUT, async || {
+        (paused.is_finished() || count_rewinds().await > rewind_count).then_some(())
+    })
+    .await;
+    // The pause can make a request of that reingest time out.
+    assert!(
+        count_rewinds().await == rewind_count || has_copy().await,
+        "the layers are dropped, and their log has no copy"
+    );
 }
