@@ -17,6 +17,6 @@ Only a verification logs that warning, so both sightings fit the third row. For 
 
 **Fix.** `check_ownership` fails on a closed handle. A rebuild first asks whether an earlier owner replaced the run. That is true only if the handle has missed a manifest, and its own does not name the run, so the loss of a live run is still counted.
 
-**Still open.** A page node that counts as down during a purge is not told to close the branch. It cannot tell that purge from a loss, so a request that is still running there reports damage. A read that misses a segment of an outdated manifest fails with an internal error.
+**Still open.** A page node that counts as down during a purge is not told to close the branch. It cannot tell that purge from a loss, so a request that is still running there reports damage. A missing segment has [its own fix](misleading-errors-for-missing-objects.md).
 
 **Tests.** `handle_that_a_purge_has_closed_reports_no_damage`, `only_a_run_that_the_previous_owner_has_replaced_may_be_missing`.

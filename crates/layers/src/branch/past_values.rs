@@ -101,7 +101,9 @@ impl Branch {
         let view = core.build_internal_view(lsn).await?;
         let (manifest, mut segment) = (core.get_manifest(), None);
         if let Some(reference) = manifest.segments.iter().find(|it| it.end_lsn >= lsn) {
-            segment = Some(core.load_segment(reference, Access::Scan).await?);
+            segment = Some(
+                Box::pin(core.load_segment_for_read(&manifest, reference, Access::Scan)).await?,
+            );
         }
         let epochs = segment.as_ref().map_or(&manifest.sealed, |it| &it.epochs);
         match epochs.iter().find(|epoch| epoch.end_lsn == lsn) {

@@ -380,6 +380,36 @@ impl BranchCore {
         Ok(segment)
     }
 
+    /// Like `load_segment`, for a read with `manifest`. Another writer may have replaced that manifest, and
+    /// deleted the segment. The error then makes the caller repeat the read.
+    pub(super) async fn load_segment_for_read(
+        self: &Arc<Self>,
+        manifest: &Manifest,
+        reference: &SegmentReference,
+        access: Access,
+    ) -> Result<Arc<Segment>> {
+        let error = match self.load_segment(reference, access).await {
+            Err(error @ Error::Invalid(_)) => error,
+            result => return result,
+        };
+        if !self.is_standby {
+            self.check_ownership().await?;
+        }
+        let stored = self.fetch_manifest(self.shard).await?;
+        let is_replaced = stored.is_some_and(|(stored, _)| {
+            stored.version > manifest.version
+                && stored.segments.iter().all(|it| it.id != reference.id)
+        });
+        if !is_replaced {
+            return Err(error);
+        }
+        if !self.is_standby {
+            self.spawn_task(self.clone().take_over());
+        }
+        let message = format!("{error}, and a later manifest has replaced it");
+        Err(Error::Unavailable(message))
+    }
+
     /// Stores `epochs` and reads them back, because the segment will be their only description.
     pub(super) async fn write_segment(&self, epochs: Vec<Epoch>) -> Result<SegmentReference> {
         let segment = Segment {

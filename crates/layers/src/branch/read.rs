@@ -204,7 +204,9 @@ impl BranchCore {
             .segments
             .partition_point(|segment| segment.end_lsn <= lsn);
         let segment = match manifest.segments.get(segment_index) {
-            Some(reference) => Some(Box::pin(self.load_segment(reference, access)).await?),
+            Some(reference) => {
+                Some(Box::pin(self.load_segment_for_read(&manifest, reference, access)).await?)
+            }
             None => None,
         };
         let epochs = segment

@@ -149,3 +149,24 @@ async fn only_a_run_that_the_previous_owner_has_replaced_may_be_missing() {
         );
     }
 }
+
+#[tokio::test]
+async fn read_that_misses_a_segment_of_an_outdated_manifest_can_be_repeated() {
+    let (bucket, mut log) = create_history().await;
+    let old_node = bucket.start_node(1, create_small_options());
+    let old_branch = open_as_owner(&old_node, &mut log).await;
+    let node = bucket.start_node(1, create_small_options());
+    let branch = node.open_root();
+    branch.get_checkpoint().await.unwrap();
+    old_branch
+        .collect_garbage(log.get_end_lsn(), &[PIN_LSN])
+        .await
+        .unwrap();
+    wait_until_garbage_is_deleted(&bucket, &[&old_branch]).await;
+
+    let result = branch.read_values(&[Key(0)], PIN_LSN).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    let has_manifest = async || branch.read_values(&[Key(0)], PIN_LSN).await.is_ok();
+    wait_until("the handle has the later manifest", has_manifest).await;
+    log.check_read(&branch, 0..KEY_COUNT, PIN_LSN).await;
+}
