@@ -1,4 +1,4 @@
-# A gap that a recovery had accepted kept the next backup incomplete (partly open)
+# A gap that a recovery had accepted kept the next backup incomplete
 
 **Found by** an independent model that checked [a related fix](first-copy-needs-object-below-horizon.md).
 
@@ -12,6 +12,6 @@
 
 **Cost.** The drill no longer requires that branch's log below the LSN.
 
-**Still open.** A log object that the primary loses, with no other copy, still stalls a first copy, because no command accepts that gap.
+A log object that the primary loses is [another bug](lost-log-object-stalls-backup.md).
 
-**Tests.** `first_copy_completes_after_a_recovery_has_accepted_a_gap`, which was an expected failure. `first_copy_completes_after_the_primary_has_lost_a_log_object` is expected to fail.
+**Tests.** `first_copy_completes_after_a_recovery_has_accepted_a_gap`, which was an expected failure.

@@ -1,7 +1,10 @@
 //! Decides which node copies a tenant, and which of its data a record needs.
 
 use catalog::{BranchRecord, BranchState, TenantRecord, TokenScope};
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 use types::{
     BranchId, DiskId, LogConfiguration, LogMember, Lsn, NodeRecord, ShardId,
     backup::{SLOT_COUNT, SlotSet},
@@ -66,6 +69,31 @@ pub fn has_lost_quorum(
     configuration.members.iter().filter(is_lost).count() * 2 > configuration.members.len()
 }
 
+/// Returns whether every acknowledged commit of the logs with `configurations` is on a node that has answered.
+/// `log_nodes` has each listed one's name, with whether it has. The listing lacks a node whose record is damaged,
+/// lost or not read yet, so an unlisted member counts as silent unless its disk is destroyed.
+pub fn is_poll_complete(
+    log_nodes: &HashMap<&str, bool>,
+    configurations: &[Arc<LogConfiguration>],
+    destroyed_disks: &BTreeSet<DiskId>,
+) -> bool {
+    let find_answer = |member: &LogMember| log_nodes.get(member.node.name.as_str()).copied();
+    let members = configurations.iter().flat_map(|it| it.iter_members());
+    let unlisted =
+        members.filter(|it| find_answer(it).is_none() && !destroyed_disks.contains(&it.disk));
+    let silent_count = BTreeSet::from_iter(unlisted.map(|it| it.disk)).len()
+        + log_nodes
+            .values()
+            .filter(|has_answered| !**has_answered)
+            .count();
+    let misses_quorum = |configuration: &Arc<LogConfiguration>| {
+        let silent = (configuration.iter_members()).filter(|it| find_answer(it) != Some(true));
+        BTreeSet::from_iter(silent.map(|it| it.disk)).len() > 1
+    };
+    log_nodes.values().any(|has_answered| *has_answered)
+        && (silent_count <= 1 || !configurations.iter().any(misses_quorum))
+}
+
 /// Returns whether both halves of `shard` have manifests among `shards`. Cleanup deletes the layers that
 /// its own manifest names, and no page node reads that one again.
 pub fn is_superseded(shard: ShardId, shards: &[ShardId]) -> bool {
@@ -102,6 +130,21 @@ pub fn find_covered_lsn(shards: &[(ShardId, Lsn)]) -> Option<Lsn> {
 mod tests {
     use super::*;
 
+    fn build_configuration(
+        members: Vec<LogMember>,
+        next_members: Option<Vec<LogMember>>,
+    ) -> LogConfiguration {
+        LogConfiguration {
+            generation: 5,
+            members,
+            next_members,
+            initial_incarnations: Vec::new(),
+            credentials_version: None,
+            is_sealed: false,
+            base: None,
+        }
+    }
+
     #[test]
     fn every_slot_has_one_owner_and_a_failure_moves_only_its_slots() {
         let [a, b, c] = [("a", ["b", "c"]), ("b", ["a", "c"]), ("c", ["a", "b"])]
@@ -119,21 +162,36 @@ mod tests {
             let (node, disk) = (types::NodeAddress { name, address }, types::DiskId(1));
             vec![types::LogMember { node, disk }]
         };
-        let configuration = LogConfiguration {
-            generation: 5,
-            members: list_members("current"),
-            next_members: Some(list_members("next")),
-            initial_incarnations: Vec::new(),
-            credentials_version: None,
-            is_sealed: false,
-            base: None,
-        };
+        let configuration =
+            build_configuration(list_members("current"), Some(list_members("next")));
         assert!(is_former_member(&configuration, "other", 4));
         for (name, generation) in [("current", 4), ("next", 4), ("other", 6)] {
             assert!(
                 !is_former_member(&configuration, name, generation),
                 "{name}"
             );
+        }
+    }
+
+    #[test]
+    fn member_that_the_listing_lacks_counts_as_silent_unless_its_disk_is_destroyed() {
+        let members = (1..=3).map(|index| {
+            let (name, address) = (format!("log-{index}"), String::new());
+            let (node, disk) = (types::NodeAddress { name, address }, DiskId(index));
+            LogMember { node, disk }
+        });
+        let logs = [Arc::new(build_configuration(members.collect(), None))];
+        for (listed, destroyed_disks, expected) in [
+            (&[("log-2", true), ("log-3", true)][..], &[][..], true),
+            (&[("log-2", false), ("log-3", true)], &[], false),
+            (&[("log-3", true), ("log-4", true)], &[], false),
+            (&[("log-3", true)], &[DiskId(1), DiskId(2)], true),
+            (&[("log-3", false)], &[DiskId(1), DiskId(2)], false),
+        ] {
+            let log_nodes = HashMap::from_iter(listed.iter().copied());
+            let destroyed_disks = BTreeSet::from_iter(destroyed_disks.iter().copied());
+            let is_complete = is_poll_complete(&log_nodes, &logs, &destroyed_disks);
+            assert_eq!(is_complete, expected, "{listed:?} {destroyed_disks:?}");
         }
     }
 

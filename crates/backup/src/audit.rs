@@ -10,7 +10,7 @@ use anyhow::Context;
 use futures::TryStreamExt;
 use layers::{NamedRun, ShardRoot};
 use log_archive::Archive;
-use recovery::check::{Checker, Subject};
+use recovery::check::{Checker, Problem, Subject};
 use std::{ops::Range, sync::Arc, time::Instant};
 use types::{
     BranchKey, Lsn, TenantId,
@@ -75,6 +75,7 @@ impl Backup {
     }
 
     /// The backup's time stands still from the first problem that this finds, until it finds none.
+    /// Lost log that the layers replace is only reported.
     pub async fn repair_tenant(self: &Arc<Self>, id: TenantId, name: &str) -> anyhow::Result<()> {
         let mut has_repaired = false;
         while self.slots.lock().contains_tenant(id) {
@@ -82,7 +83,11 @@ impl Backup {
             let findings = checker.check_tenant(name).await?;
             let is_gone = (checker.entries.get(name))
                 .is_none_or(|it| self.is_tenant_gone(name, it.id, it.version));
-            let Some(problem) = findings.problems.first().filter(|_| !is_gone) else {
+            if is_gone {
+                break;
+            }
+            let problems = self.omit_covered_losses(name, findings.problems).await;
+            let Some(problem) = problems.first() else {
                 break;
             };
             self.damaged_tenants.lock().insert(id);
@@ -97,7 +102,7 @@ impl Backup {
                 "copying lost objects again"
             );
             // The primary may have replaced an object by others, which the manifests then bring.
-            for problem in findings.problems {
+            for problem in problems {
                 if let Err(error) = self.repair_object(id, name, problem.subject).await {
                     crate::report_failure(format_args!("repair {}", problem.description), &error);
                 }
@@ -106,7 +111,24 @@ impl Backup {
             has_repaired = true;
         }
         self.damaged_tenants.lock().remove(&id);
-        Ok(())
+        self.copy_unreported_objects(id).await
+    }
+
+    async fn omit_covered_losses(&self, name: &str, problems: Vec<Problem>) -> Vec<Problem> {
+        let mut remaining = Vec::new();
+        for problem in problems {
+            // After an error the problem stays, and its repair reports the cause.
+            if let Subject::LogGap(key, range) = &problem.subject
+                && matches!(self.is_gap_a_covered_loss(*key, range).await, Ok(true))
+            {
+                let error =
+                    anyhow::anyhow!("{}, and the primary lacks it too", problem.description);
+                crate::report_failure(format_args!("repair tenant {name}"), &error);
+            } else {
+                remaining.push(problem);
+            }
+        }
+        remaining
     }
 
     async fn repair_object(
@@ -170,6 +192,10 @@ impl Backup {
             [&self.primary, &self.destination.objects].map(|it| Archive::new(it.clone(), key));
         let mut lsn = range.start;
         while lsn < range.end {
+            if let Some(end_lsn) = self.find_lost_end(key, lsn).await? {
+                lsn = backup.find_contiguous_end(end_lsn).await?;
+                continue;
+            }
             let object = Box::pin(primary.list_contiguous(lsn)).try_next().await?;
             let object = object.with_context(|| format!("the primary's archive lacks {lsn}"))?;
             let end_lsn = self.clone().copy_log_object(key, object).await?;

@@ -25,6 +25,10 @@ pub enum Refusal {
     Recovered,
     #[error("the backup bucket holds a cluster's own objects. Give this node an empty one")]
     Primary,
+    #[error(
+        "the backup bucket has a catalog, but neither backup/state nor this cluster's backup/claim. It may be a backup that has lost them. Put back the objects under backup/ from the bucket's versions, or give this node an empty bucket"
+    )]
+    UnknownOrigin,
     #[error("the backup bucket belongs to another cluster. Give this node an empty one")]
     OtherCluster,
     #[error("a backup needs format version 3. Upgrade all other nodes first")]
@@ -91,7 +95,7 @@ impl Destination {
             // A backup that has lost only its state starts again with no time.
             ensure!(
                 !has_catalog || crate::claim::is_claimed(&node.objects, objects).await?,
-                Refusal::Primary
+                Refusal::UnknownOrigin
             );
             let claim = Claim::acquire(node, objects).await?;
             (objects.put_immutable(STATE_KEY, initial.encode().into())).await?;

@@ -212,8 +212,11 @@ impl Backup {
                 horizon.is_some_and(|it| it <= log.get_backed_up_lsn()),
                 NotReady(format!("the primary no longer keeps the log before {lsn}"))
             );
-            let is_in_time = Instant::now() < deadline;
-            ensure!(is_in_time, NotReady(format!("{lsn} is not archived")));
+            // No log node reports the archived position of an idle log.
+            ensure!(
+                Instant::now() < deadline || self.pass_lost_log(log).await?,
+                NotReady(format!("{lsn} is not archived"))
+            );
             tokio::time::sleep(ARCHIVE_POLL_INTERVAL).await;
         }
     }

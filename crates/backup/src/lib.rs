@@ -19,6 +19,7 @@ mod inventories;
 mod jobs;
 mod layer_copy;
 mod log_copy;
+mod lost_log;
 mod options;
 mod poll_order;
 mod record_copy;

@@ -22,6 +22,8 @@ pub struct LogState {
     pub progress: BranchProgress,
     /// The branch's horizon in the backup's record of the tenant, once that has the branch.
     pub stored_horizon: Option<Lsn>,
+    /// The copy has continued here after log that the primary has lost. Layers replace that part.
+    pub lost_end_lsn: Lsn,
     /// The highest archived position that a log node has reported.
     pub archived_lsn: Lsn,
     /// The log up to here does not wait for the archive.
@@ -29,7 +31,14 @@ pub struct LogState {
     /// The log nodes that have reported the log in the last round, the longest copy first.
     pub reported_addresses: Vec<String>,
     /// The backup has all that was archived when this configuration was read.
-    pub configuration: Option<LogConfiguration>,
+    pub configuration: Option<Arc<LogConfiguration>>,
+}
+
+impl LogState {
+    /// Returns whether a recovery would end at lost log, because the backup's layers do not reach past it.
+    pub fn lacks_layers_for_loss(&self) -> bool {
+        self.progress.covered_lsn < self.lost_end_lsn
+    }
 }
 
 impl Log {
@@ -39,6 +48,9 @@ impl Log {
 
     pub fn get_recoverable_lsn(&self) -> Lsn {
         let state = self.state.lock();
+        if state.lacks_layers_for_loss() {
+            return Lsn::ZERO;
+        }
         state.progress.get_recoverable_lsn(state.stored_horizon)
     }
 
@@ -84,6 +96,7 @@ impl Backup {
                 covered_lsn,
             },
             stored_horizon: None,
+            lost_end_lsn: Lsn::ZERO,
             archived_lsn: Lsn::ZERO,
             overdue_lsn: Lsn::ZERO,
             reported_addresses: Vec::new(),
@@ -116,6 +129,7 @@ impl Backup {
         let overdue_lsn = log.state.lock().overdue_lsn;
         self.copy_frames(&log, archived_lsn.max(overdue_lsn))
             .await?;
+        self.copy_archived_log(&log, archived_lsn).await?;
         let lsn = log.get_backed_up_lsn();
         anyhow::ensure!(
             lsn >= archived_lsn,
@@ -130,8 +144,34 @@ impl Backup {
             return Ok(());
         }
         let _guard = log.copy_lock.lock().await;
-        self.copy_objects(log, log.get_backed_up_lsn(), end_lsn)
-            .await
+        loop {
+            let Err(error) = (self.copy_objects(log, log.get_backed_up_lsn(), end_lsn)).await
+            else {
+                return Ok(());
+            };
+            let is_damaged = matches!(
+                error.downcast_ref(),
+                Some(log_archive::Error::Corrupt { .. })
+            );
+            if !is_damaged || !self.pass_lost_log(log).await? {
+                return Err(error);
+            }
+            crate::report_failure(format_args!("copy the archive of log {}", log.key), &error);
+        }
+    }
+
+    /// Like `copy_log`, for an `archived_lsn` below which a gap is a loss, and no upload in flight.
+    pub async fn copy_archived_log(
+        self: &Arc<Self>,
+        log: &Log,
+        archived_lsn: Lsn,
+    ) -> anyhow::Result<()> {
+        loop {
+            self.copy_log(log, archived_lsn).await?;
+            if log.get_backed_up_lsn() >= archived_lsn || !self.pass_lost_log(log).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// Continues at the horizon of `branch` if the primary's cleanup has deleted the log before it. Layers replace that part.

@@ -180,7 +180,7 @@ impl Backup {
                 if let Some(stored) = stored.and_then(|it| it.get_branch(branch.id).ok()) {
                     log.state.lock().stored_horizon = Some(stored.get_log_start_lsn());
                 }
-                let configuration = Some(branch.log_configuration.clone());
+                let configuration = Some(Arc::new(branch.log_configuration.clone()));
                 let horizon = branch.get_log_start_lsn();
                 self.copy_log_past_horizon(&log, branch).await?;
                 // Cleanup stores a later horizon before it deletes the object that ends at this one. Otherwise
@@ -216,7 +216,7 @@ impl Backup {
                 RecordStep::CopyLog(branch, lsn) => {
                     let log = find_log(branch)
                         .ok_or_else(|| NotReady("the tenant has left this node".into()))?;
-                    self.copy_log(&log, lsn).await?;
+                    self.copy_archived_log(&log, lsn).await?;
                     let message = format!("{lsn} of branch {branch} is not archived");
                     ensure!(log.get_backed_up_lsn() >= lsn, NotReady(message));
                 }
@@ -229,6 +229,15 @@ impl Backup {
                 ))),
                 RecordStep::Write => break,
             }
+        }
+        for log in order::iter_needed_branches(&record).filter_map(|it| find_log(it.id)) {
+            ensure!(
+                !log.state.lock().lacks_layers_for_loss(),
+                NotReady(format!(
+                    "the layers do not reach past the lost part of log {}",
+                    log.key
+                ))
+            );
         }
         if is_first_read && !has_copied_layers {
             self.request_job(Job::Layers(record.id));

@@ -63,6 +63,10 @@ struct Rounds {
     changed_at: Option<Instant>,
     /// Whether every tenant of the present slots is known, and its record is copied.
     has_all_tenants: bool,
+    /// Whether a poll of the present slots and log nodes was complete while `has_all_tenants` held.
+    has_polled_all_tenants: bool,
+    /// Whether the last poll had answers, but too few for some log.
+    lacks_members: bool,
 }
 
 impl Rounds {
@@ -70,6 +74,7 @@ impl Rounds {
     fn forget_polls(&mut self) {
         (self.polled_at, self.changed_at) = (None, Some(Instant::now()));
         self.record_barrier = RecordBarrier::default();
+        self.has_polled_all_tenants = false;
     }
 }
 
@@ -136,10 +141,11 @@ impl Backup {
         }
         let slots = self.update_slots(rounds).await;
         let swept_at = (*self.swept_at.lock()).filter(|it| Some(*it) > rounds.changed_at);
-        let is_poll_complete = self.poll_log_nodes(rounds, slots).await;
+        self.poll_log_nodes(rounds, slots).await;
         self.forget_purged_tenants();
         self.update_record_backlog(rounds, slots);
         rounds.has_all_tenants = !self.request_missing_records(slots) && swept_at.is_some();
+        let is_poll_complete = self.check_poll(rounds);
         self.update_record_barrier(rounds, slots, swept_at.filter(|_| is_poll_complete));
         self.update_log_addresses(rounds);
         self.update_log_backlog(rounds, slots, is_poll_complete);
@@ -188,8 +194,7 @@ impl Backup {
         slots
     }
 
-    /// Returns whether every acknowledged commit is on a node that has answered.
-    async fn poll_log_nodes(&self, rounds: &mut Rounds, slots: SlotSet) -> bool {
+    async fn poll_log_nodes(&self, rounds: &mut Rounds, slots: SlotSet) {
         let (previous, own_time, started_at) = (&*rounds, Timestamp::now(), BootInstant::now());
         let list_logs = async |node| {
             let reply = self.exchange_logs(previous, node, slots, started_at);
@@ -199,20 +204,35 @@ impl Backup {
             Ok((node.name.clone(), self.exchange_records(node, reply).await?))
         };
         let nodes = Vec::from_iter(iter_log_nodes(&previous.nodes).map(|it| &it.node));
-        let node_count = nodes.len();
         let replies = poll_in_order(nodes, list_logs, list_records).await;
         rounds.replies = HashMap::from_iter(replies);
         let log_times = rounds.replies.values().map(|reply| reply.clock);
         rounds.clock = choose_poll_time(own_time, log_times.collect()).or(rounds.clock);
-        let misses_quorum = |log: &Arc<Log>| {
-            let state = log.state.lock();
-            let members = state.configuration.iter().flat_map(|it| it.iter_members());
-            let silent = members.filter(|it| !rounds.replies.contains_key(&it.node.name));
-            HashSet::<_>::from_iter(silent.map(|it| it.disk)).len() > 1
-        };
-        let silent_count = node_count - rounds.replies.len();
-        !rounds.replies.is_empty()
-            && (silent_count <= 1 || !self.logs.lock().values().any(misses_quorum))
+    }
+
+    /// Returns whether every acknowledged commit of the known logs is on a node that has answered.
+    fn check_poll(&self, rounds: &mut Rounds) -> bool {
+        let names = iter_log_nodes(&rounds.nodes).map(|it| it.node.name.as_str());
+        let log_nodes = HashMap::from_iter(names.map(|it| (it, rounds.replies.contains_key(it))));
+        let get_configuration = |log: &Arc<Log>| log.state.lock().configuration.clone();
+        let configurations =
+            Vec::from_iter(self.logs.lock().values().filter_map(get_configuration));
+        let is_complete =
+            order::is_poll_complete(&log_nodes, &configurations, &self.destroyed_disks.lock());
+        if is_complete {
+            rounds.has_polled_all_tenants |= rounds.has_all_tenants;
+        } else if !rounds.has_polled_all_tenants {
+            // The earlier polls were complete only for the logs that were known then.
+            rounds.polled_at = None;
+        }
+        let lacks_members = !is_complete && !rounds.replies.is_empty();
+        if !std::mem::replace(&mut rounds.lacks_members, lacks_members) && lacks_members {
+            tracing::warn!(
+                ?log_nodes,
+                "the lag grows, because two members of a log do not answer or have no intact record under nodes/"
+            );
+        }
+        is_complete
     }
 
     /// The result has the records of the node's previous reply.

@@ -40,8 +40,22 @@ impl VerifyReport {
 impl Archive {
     /// Returns the highest end of an object, also past gaps, or `lsn` if that is higher.
     pub async fn find_last_end(&self, lsn: Lsn) -> Result<Lsn> {
-        let take_end = |_, object: ArchivedObject| ready(Ok(object.end_lsn));
-        self.list_objects(lsn).try_fold(lsn, take_end).await
+        self.find_last_end_below(lsn, Lsn::MAX).await
+    }
+
+    /// Like [`Self::find_last_end`], of the objects that end below `limit`.
+    pub async fn find_last_end_below(&self, lsn: Lsn, limit: Lsn) -> Result<Lsn> {
+        let ends = self.list_objects(lsn).map_ok(|object| object.end_lsn);
+        let ends = ends.try_take_while(|end_lsn| ready(Ok(*end_lsn < limit)));
+        ends.try_fold(lsn, |_, end_lsn| ready(Ok(end_lsn))).await
+    }
+
+    /// Returns the start of the first object that begins above `lsn`.
+    pub async fn find_next_start(&self, lsn: Lsn) -> Result<Option<Lsn>> {
+        let starts = self.list_objects(lsn).map_ok(|object| object.start_lsn);
+        pin!(starts.try_filter(|start_lsn| ready(*start_lsn > lsn)))
+            .try_next()
+            .await
     }
 
     /// Returns the end of the objects after `lsn` that hold about `byte_count` of WAL, or of the first

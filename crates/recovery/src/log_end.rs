@@ -23,12 +23,18 @@ pub async fn find_last_object(
     branch: &BranchRecord,
     durable_lsn: Lsn,
 ) -> anyhow::Result<Option<ArchivedObject>> {
+    let follow_objects = |lsn| {
+        let objects = archive.list_contiguous(lsn);
+        objects.try_fold(None, |_, object| ready(Ok(Some(object))))
+    };
     let mut distance = 1;
     loop {
         let lsn = Lsn(durable_lsn.0.saturating_sub(distance)).max(branch.start.lsn);
-        let objects = archive.list_contiguous(lsn);
-        let last = objects.try_fold(None, |_, object| ready(Ok(Some(object))));
-        let last = last.await?;
+        let mut last = follow_objects(lsn).await?;
+        if last.is_none() && distance == 1 && lsn < durable_lsn {
+            // A gap can end exactly at `durable_lsn`.
+            last = follow_objects(durable_lsn).await?;
+        }
         if last.is_some() || lsn == branch.start.lsn {
             return Ok(last);
         }

@@ -65,9 +65,18 @@ impl Backup {
             objects.get_object(STATE_KEY),
             claim.is_store_foreign(objects)
         )?;
-        let object = object.ok_or_else(|| {
-            refuse("is no backup, because it lacks the object backup/state; name the bucket that the backup nodes write")
-        })?;
+        let Some(object) = object else {
+            let (catalog, identity) = tokio::try_join!(
+                objects.list_page("catalog", None, 1),
+                objects.list_page("identity", None, 1)
+            )?;
+            // A cluster's own bucket has an identity, and a backup has none.
+            anyhow::bail!(refuse(if identity.is_empty() && !catalog.is_empty() {
+                "looks like a backup that has lost its object backup/state, without which nothing shows what it should hold; put back the objects under backup/ from the bucket's versions"
+            } else {
+                "is no backup, because it lacks the object backup/state; name the bucket that the backup nodes write"
+            }));
+        };
         anyhow::ensure!(
             !is_foreign,
             refuse(

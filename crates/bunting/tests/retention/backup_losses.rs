@@ -304,22 +304,54 @@ async fn first_copy_completes_after_a_recovery_has_accepted_a_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a gap in one log keeps the first copy incomplete")]
 async fn first_copy_completes_after_the_primary_has_lost_a_log_object() {
-    let (cluster, _, key) = crate::reingest::create_parked_log().await;
+    let (cluster, database, key) = crate::reingest::create_parked_log().await;
     let objects = cluster.connect_object_store();
+    let lost = objects.get_object(&key).await.unwrap().unwrap();
     objects.delete_object(&key).await.unwrap();
+    start_backup_beside_a_gap(&cluster).await;
+
+    objects.put_object(&key, lost.bytes).await.unwrap();
+    wait_for_backup(&cluster).await;
+    lose_region(&cluster).await;
+    cluster.run_command(&["recover", "--confirm"]).await;
+    cluster.start_all_nodes().await;
+    database.check_head().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_without_a_damaged_log_object_recovers_the_head_from_its_layers() {
+    let (cluster, database, key) = crate::reingest::create_parked_log().await;
+    crate::damage::flip_bit(&cluster, &key);
+    start_backup_beside_a_gap(&cluster).await;
+    lose_region(&cluster).await;
+    expect_refusals(&cluster, "has a gap").await;
+    (cluster.run_command(&["recover", "--confirm", "--skip-damaged"])).await;
+    cluster.start_all_nodes().await;
+    database.check_head().await;
+}
+
+/// Returns once the backup's time has passed the audit that finds the gap.
+async fn start_backup_beside_a_gap(cluster: &TestCluster) {
     cluster.run_command(&["up", "--detach", "--backup"]).await;
-    wait_for_value("the first copy ends", LONG_TIMEOUT, async || {
-        assert!(
-            !cluster.read_log("backup-1").contains("is not archived"),
-            "known issue: a gap in one log keeps the first copy incomplete"
-        );
-        // The controller may not have listed the backup node yet.
-        let status = cluster.try_run(&["backup", "status"]).await.ok()?;
-        status["complete_until"].as_str().map(drop)
+    cluster.stop_node("backup-1").await;
+    let environment = [("BUNTING_BACKUP_LAYER_INTERVAL", "1s")];
+    (cluster.start_node_with_environment("backup-1", &environment)).await;
+    wait_for_value("the audit finds the gap", LONG_TIMEOUT, async || {
+        let log = cluster.read_log("backup-1");
+        log.contains("the primary lacks it too").then_some(())
     })
     .await;
+    let now = get_current_time();
+    wait_for_value("the backup's time advances", LONG_TIMEOUT, async || {
+        // The controller may not have listed the backup node yet.
+        let status = cluster.try_run(&["backup", "status"]).await.ok()?;
+        status["complete_until"].as_str()?;
+        (parse_time(&status["complete_until"]) > now).then_some(())
+    })
+    .await;
+    let refusal = cluster.expect_failure(&["recover", "--drill"]).await;
+    assert!(refusal.get_message().contains("has a gap"), "{refusal:?}");
 }
 
 /// The first log object may end before the table's creation.
@@ -468,4 +500,51 @@ async fn earliest_instant_is_restorable_if_the_manifests_are_newer_than_the_reco
     assert!(earliest > start_time, "{shown}");
     database.check_restores(&cluster, vec![earliest]).await;
     cluster.run_command(&["verify", "ledger"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_that_has_lost_its_state_and_its_claim_is_not_taken_for_another_bucket() {
+    let (cluster, _) = start_cluster().await;
+    wait_for_backup(&cluster).await;
+    cluster.stop_node("backup-1").await;
+    (connect_backup(&cluster).delete_prefix("backup").await).unwrap();
+    for command in [&["recover", "--drill"][..], &["node", "start", "backup-1"]] {
+        let refusal = cluster.expect_failure(command).await;
+        let message = refusal.get_message();
+        assert!(message.contains("a backup that has lost"), "{refusal:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_time_waits_for_two_log_nodes_whose_records_are_lost() {
+    let builder = TestCluster::builder().with_arguments(["--backup"]);
+    let builder = builder.with_environment("BUNTING_BACKUP_LOG_DELAY", "1s");
+    let cluster = builder.start().await;
+    let main = crate::disasters::create_tenant(&cluster, "shop").await;
+    wait_for_backup(&cluster).await;
+    cluster.kill_node("log-3");
+    cluster.stop_node("backup-1").await;
+    insert_row(&main, "on log-1 and log-2").await;
+    let commit_time = get_current_time();
+    // Neither may then give the commit to log-3, or to the archive.
+    for name in ["controller-1", "compute-1", "log-1", "log-2"] {
+        cluster.kill_node(name);
+    }
+    let objects = cluster.connect_object_store();
+    for key in ["nodes/log-1", "nodes/log-2"] {
+        objects.delete_object(key).await.unwrap();
+    }
+    cluster.start_node("log-3").await;
+    cluster.start_node("backup-1").await;
+    let is_commit_covered = async || {
+        let object = connect_backup(&cluster).get_object(STATE_KEY).await;
+        let state = BackupState::decode(&object.unwrap().unwrap().bytes).unwrap();
+        (state.get_complete_until()).is_some_and(|time| time.0 > commit_time.as_microsecond())
+    };
+    wait_until("the backup node finds its poll incomplete", async || {
+        assert!(!is_commit_covered().await, "the lag omits the commit");
+        (cluster.read_log("backup-1")).contains("two members of a log do not answer")
+    })
+    .await;
+    assert!(!is_commit_covered().await, "the lag omits the commit");
 }
