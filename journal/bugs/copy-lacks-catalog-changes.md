@@ -10,9 +10,20 @@
 
 **Cost.** A GET, a PUT and a flush for each stop. During an outage of the store, the stop takes 5 s longer, and logs a warning.
 
-**Still open.** A controller that is killed, or whose last heartbeat fails. A copy that is not of one instant can also have the heartbeat without an earlier change.
+That left a controller that is killed, or whose last heartbeat fails, and a copy that has the heartbeat without an earlier change.
 
-**Left to try.** The controller keeps each tenant's last written version on its disk before it acknowledges the change, and compares those with the store. That adds a flush to each restore,
-makes the catalog depend on that disk, and needs a reset at each recovery. It was not built.
+**Second fix.** A controller keeps the newest version of each record that it has written or read in `catalog.versions` in its data directory, and flushes that before it acknowledges a change.
+At a new location, it reads each of those records before its first write there, and exits if one is missing or earlier. A controller that remembers no store deletes the file, so a recovery resets it.
 
-**Tests.** `stopped_controller_refuses_a_copy_without_its_last_change`. `killed_controller_refuses_a_copy_without_its_last_change` is expected to fail.
+| Rejected | Why |
+|---|---|
+| Waiting for the flush without a limit | A controller's failed disk would stop failovers. The wait ends after 250 ms. Appends do not queue behind flushes, so a slow flush loses a version only with a power failure |
+| The check at every start | It reads every record. At the same URL, each read compares its own record |
+
+**Cost.** An append and a shared flush for each catalog write, concurrent with the copies on log nodes. Its effect on a restore's latency was not measured. About 100 bytes of memory and disk for each tenant, and one GET for each at a new location.
+
+**Still open.** The controller that made the change does not take part, because its disk is lost or has stalled, or because another one has accepted the copy before it starts. It then exits, but too late.
+
+**Left to try.** At a new location, no controller accepts the copy until each registered one has passed its check, or is removed. It was not built.
+
+**Tests.** `stopped_controller_refuses_a_copy_without_its_last_change`, and `killed_controller_refuses_a_copy_without_its_last_change`, which was an expected failure. `controller_without_its_versions_refuses_a_copy_without_its_last_change` is expected to fail.

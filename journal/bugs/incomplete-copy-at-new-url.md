@@ -18,7 +18,6 @@ The check precedes its first heartbeat there, so it can still return to the orig
 **Cost.** One read of each tenant's record and one listing for each log, only at a new location. If the original has lost a log's last object, the move waits until that is repaired.
 
 **Still open.** A bucket that is set back at its own URL. For an older instant no fix exists: a commit is acknowledged without the store, as it must be in an outage, so none can depend on the store's contents.
-For one of the last 10 s, the members would have to keep each frame until a later heartbeat and a listing have confirmed it, and upload it again otherwise. That is exact on paper, and was not built:
-it takes a listing for each upload, and 15 s more of the journal at every rate. It is the fix that is left to try. A copy that lacks only catalog changes is [another bug](copy-lacks-catalog-changes.md).
+For one of the last 10 s, see [the later attempts](bucket-set-back-by-seconds.md). A copy that lacks only catalog changes is [another bug](copy-lacks-catalog-changes.md).
 
 **Tests.** `copy_gets_no_change_until_a_log_node_finds_its_archive_there`. `archive_has_no_gap_after_a_backup_is_restored_under_running_nodes` is expected to fail.

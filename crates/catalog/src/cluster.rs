@@ -1,7 +1,7 @@
 //! The cluster's own record. It changes rarely, and no request of a tenant writes it.
 
 use crate::{
-    Catalog, Error, RetentionRecord,
+    Catalog, Error, LocalVersion, RetentionRecord, VersionState,
     encoding::{StoredRecord, decode_record, encode_record},
     store::STORE_TIMEOUT,
     version_1, version_2,
@@ -92,6 +92,10 @@ impl Catalog {
             let mut record = current.clone();
             change(&mut record);
             if record == current {
+                // This can confirm an earlier attempt.
+                if version.is_some() {
+                    self.store_cluster_version(&record).await;
+                }
                 return Ok(record);
             }
             record.version += 1;
@@ -107,11 +111,23 @@ impl Catalog {
                 .await?;
             if let CasOutcome::Written(_) = outcome {
                 self.observe_cluster(&record);
-                self.keep_cluster(&record).await;
+                tokio::join!(
+                    self.store_cluster_version(&record),
+                    self.keep_cluster(&record)
+                );
                 return Ok(record);
             }
         }
         Err(Error::unconfirmed_write())
+    }
+
+    async fn store_cluster_version(&self, record: &ClusterRecord) {
+        let version = LocalVersion {
+            number: record.version,
+            state: VersionState::Observed,
+            tenant: None,
+        };
+        self.store_local_version(KEY, version).await;
     }
 
     /// A record from a backup may have a shorter window and fewer destroyed disks than the one that

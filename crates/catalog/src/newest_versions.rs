@@ -3,7 +3,7 @@
 //! The copy follows the record's write, so it never exceeds the version of a record that is read after it.
 //! It also follows the copies on log nodes, and so shows that they are made.
 
-use crate::{Catalog, Error, TenantRecord, stored::Entry};
+use crate::{Catalog, Error, LocalVersion, TenantRecord, VersionState, stored::Entry};
 use futures::StreamExt;
 use object_client::CasOutcome;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ pub(crate) struct PendingVersion {
     version: TenantVersion,
     /// Present until the keeper has it.
     unkept: Option<Entry>,
+    /// An earlier process has written the version, so the keeper may lack it.
+    is_resumed: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -45,6 +47,11 @@ impl TenantVersion {
             id: record.id,
             number: record.version,
         }
+    }
+
+    pub(crate) fn from_local(version: LocalVersion) -> Option<Self> {
+        let (id, number) = (version.tenant?, version.number);
+        Some(Self { id, number })
     }
 
     pub(crate) fn is_newer_than(self, other: Self) -> bool {
@@ -104,7 +111,9 @@ impl Catalog {
         ) else {
             return Ok(false);
         };
-        if record.id != newest.id || record.version < newest.number {
+        let is_outdated = (self.get_local_version(name))
+            .is_some_and(|it| it.is_newer_than(TenantVersion::from_record(&record)));
+        if record.id != newest.id || record.version < newest.number || is_outdated {
             return Ok(false);
         }
         let expected = object.map(|object| object.version);
@@ -127,6 +136,7 @@ impl Catalog {
         let version = PendingVersion {
             version: TenantVersion::from_record(record),
             unkept: (!is_kept).then_some(entry),
+            is_resumed: false,
         };
         let mut pending = pending.lock();
         let queued = pending.get(&record.name);
@@ -135,9 +145,21 @@ impl Catalog {
         }
     }
 
-    /// Makes each later read check the copy. The returned loop copies the version of each write.
+    /// Makes each later read check the copy. The returned loop copies the version of each write,
+    /// and those that the version file has as uncopied.
     pub fn track_versions(self: Arc<Self>) -> impl Future<Output = ()> {
         let pending = self.pending_versions.get_or_init(Arc::default).clone();
+        let local = self.version_file.get().map(|file| file.list_versions());
+        let resumed = local.into_iter().flatten().filter_map(|(key, local)| {
+            let name = key.strip_prefix(crate::stored::TENANT_PREFIX)?.to_owned();
+            let version = PendingVersion {
+                version: TenantVersion::from_local(local)?,
+                unkept: None,
+                is_resumed: true,
+            };
+            (local.state == VersionState::Uncopied).then_some((name, version))
+        });
+        pending.lock().extend(resumed);
         async move {
             let (catalog, pending) = (&self, &pending);
             loop {
@@ -147,6 +169,8 @@ impl Catalog {
                     .for_each_concurrent(CONCURRENT_WRITES_MAX, |(name, version)| async move {
                         if catalog.store_version(&name, &version).await.is_err() {
                             pending.lock().entry(name).or_insert(version);
+                        } else {
+                            catalog.mark_version_copied(&name, version.version);
                         }
                     })
                     .await;
@@ -163,8 +187,29 @@ impl Catalog {
         .await?)
     }
 
+    fn mark_version_copied(&self, name: &str, version: TenantVersion) {
+        let version = LocalVersion {
+            number: version.number,
+            state: VersionState::Copied,
+            tenant: Some(version.id),
+        };
+        self.raise_local_version(&crate::stored::get_tenant_key(name), version);
+    }
+
     async fn store_version(&self, name: &str, pending: &PendingVersion) -> Result<(), Error> {
-        if let Some(entry) = &pending.unkept
+        let mut unkept = pending.unkept.clone();
+        if pending.is_resumed {
+            let snapshot = self.fetch_snapshot(name).await?;
+            // The tenant is purged, or the operator has given it up.
+            if snapshot
+                .get_record()
+                .is_none_or(|it| it.id != pending.version.id)
+            {
+                return Ok(());
+            }
+            unkept = snapshot.stored.map(|(entry, _)| entry);
+        }
+        if let Some(entry) = &unkept
             && !self.keep_entry(name, entry).await
         {
             return Err(Error::unconfirmed_write());

@@ -1,7 +1,7 @@
 //! Cached reads of tenant records, and the creation and deletion of tenants.
 
 use crate::{
-    ClusterRecord, OperationId, Refusal, TenantRecord,
+    ClusterRecord, LocalVersion, OperationId, Refusal, TenantRecord,
     archived_head::SuggestedHeads,
     encoding::{StoredRecord, decode_record, encode_record},
     newest_versions::{PendingVersions, TenantVersion},
@@ -141,6 +141,8 @@ pub struct Catalog {
     pub(crate) activations: OnceLock<tokio::sync::mpsc::UnboundedSender<crate::Activation>>,
     /// Set by `set_keeper`.
     pub(crate) keeper: OnceLock<Box<dyn crate::RecordKeeper>>,
+    /// Set by `set_version_file`.
+    pub(crate) version_file: OnceLock<Arc<dyn crate::VersionFile>>,
     cache: Cache<String, Snapshot, BranchCountWeighter>,
     /// Makes the version comparison and the insertion into `cache` atomic.
     cache_update_lock: parking_lot::Mutex<()>,
@@ -163,6 +165,7 @@ impl Catalog {
             pending_versions: OnceLock::new(),
             activations: OnceLock::new(),
             keeper: OnceLock::new(),
+            version_file: OnceLock::new(),
             cache: Cache::with_weighter(30_000, CACHED_BRANCHES_MAX, BranchCountWeighter),
             cache_update_lock: parking_lot::Mutex::default(),
         })
@@ -431,7 +434,7 @@ impl Catalog {
     /// Refuses an earlier record that was put back. Its writer generations would fence nothing, and
     /// hosts would ignore its changes.
     pub(crate) async fn read_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
-        let earlier = self.get_cached_snapshot(name);
+        let (earlier, local) = (self.get_cached_snapshot(name), self.get_local_version(name));
         let (mut snapshot, copied) = self.fetch_snapshot_and_version(name).await?;
         if copied.is_some_and(|version| snapshot.is_older_than(version)) {
             // A write may have come between the two reads.
@@ -441,6 +444,7 @@ impl Catalog {
         let mut known = cached
             .map(|it| TenantVersion::from_record(it))
             .into_iter()
+            .chain(local)
             .chain(copied);
         if let Some(newest) = known.find(|version| snapshot.is_older_than(*version)) {
             let reason = format!(
@@ -452,6 +456,15 @@ impl Catalog {
                 &stored::get_tenant_key(name),
                 reason,
             ));
+        }
+        if let Some((entry, _)) = &snapshot.stored {
+            let key = stored::get_tenant_key(name);
+            let version = LocalVersion::from_entry(entry, false);
+            if copied.is_some_and(|copied| copied.number >= version.number) {
+                self.raise_local_version(&key, version);
+            } else {
+                self.store_local_version(&key, version).await;
+            }
         }
         // Its writer may have stopped before the log nodes had this version.
         if let Some(record) = snapshot.get_record()
@@ -478,7 +491,7 @@ impl Catalog {
         }
     }
 
-    async fn fetch_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
+    pub(crate) async fn fetch_snapshot(&self, name: &str) -> Result<Snapshot, Error> {
         let (key, observed_at) = (stored::get_tenant_key(name), BootInstant::now());
         let stored = match self.objects.get_object(&key).await? {
             Some(object) => Some((
@@ -521,10 +534,15 @@ impl Catalog {
             .compare_and_swap_while(&key, expected, bytes.into(), is_current)
             .await?;
         if let CasOutcome::Written(version) = &outcome {
-            match &entry {
-                Entry::Tenant(record) => self.keep_and_queue_version(record, true).await,
-                Entry::Tombstone { .. } => drop(self.keep_entry(name, &entry).await),
-            }
+            let keep = async {
+                match &entry {
+                    Entry::Tenant(record) => self.keep_and_queue_version(record, true).await,
+                    Entry::Tombstone { .. } => drop(self.keep_entry(name, &entry).await),
+                }
+            };
+            let version_write =
+                self.store_local_version(&key, LocalVersion::from_entry(&entry, true));
+            tokio::join!(version_write, keep);
             let snapshot = Snapshot {
                 stored: Some((entry, version.clone())),
                 observed_at,

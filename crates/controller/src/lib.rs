@@ -1,6 +1,6 @@
 //! The control plane: the REST API, placement, failover, repair and retention.
 //!
-//! A controller keeps no state of its own. Every decision is a compare-and-swap in the catalog, so
+//! A controller needs no state of its own. Every decision is a compare-and-swap in the catalog, so
 //! any controller serves any request, and background work is safe when two of them run it.
 //! Restores, fences, moves, membership changes and horizons are decided in `control_protocol`.
 
@@ -54,6 +54,7 @@ mod token_watch;
 mod tokens;
 mod trailing_log;
 mod verify;
+mod version_file;
 
 use catalog::{Catalog, ClusterRecord};
 use control_protocol::window::{self, Retention};
@@ -67,6 +68,7 @@ use std::{
     time::{Duration, Instant},
 };
 use types::Timestamp;
+use version_file::LocalVersions;
 
 const API_TOKEN_BYTES_MIN: usize = 16;
 const SCHEDULED_TENANTS_CACHED_MAX: usize = 100_000;
@@ -174,6 +176,15 @@ pub async fn run_node(options: Options) -> anyhow::Result<()> {
         promotion_locks: Default::default(),
         node: node.clone(),
     });
+    let versions = LocalVersions::open(node.data_directory.join(node::CATALOG_VERSIONS_FILE_NAME));
+    controller.catalog.set_version_file(versions.clone());
+    tasks::spawn_critical_loop(
+        "the file of catalog versions",
+        versions.clone().write_changes(),
+    );
+    node.set_copy_check(Arc::new(move |objects| {
+        Box::pin(versions.clone().check_copy(objects))
+    }));
     let keeper = record_keeper::LogNodeKeeper::new(&controller);
     controller.catalog.set_keeper(Box::new(keeper.clone()));
     tasks::spawn_critical_loop("the list of log nodes", keeper.repeat_announcements());

@@ -39,6 +39,8 @@ pub struct ActiveLog {
     pub backed_up_lsn: Lsn,
     /// Frames below it are not held for the backup, although that may lack them.
     pub released_lsn: Lsn,
+    /// The archived position at the node's start, until the store is known to have the log before it.
+    pub unchecked_lsn: Option<Lsn>,
     /// The rank of the member that last reported an upload, until the archiver takes it.
     pub reported_uploader_rank: Option<usize>,
     used_at: Duration,
@@ -57,6 +59,7 @@ impl ActiveLog {
             requested_lsn: Lsn::ZERO,
             backed_up_lsn: Lsn::ZERO,
             released_lsn: Lsn::ZERO,
+            unchecked_lsn: None,
             reported_uploader_rank: None,
             used_at: Duration::ZERO,
             paused_until: Duration::ZERO,
@@ -140,10 +143,20 @@ impl Store {
         }
     }
 
-    pub fn add_recovered_log(&mut self, key: BranchKey, log: ActiveLog) {
+    pub fn add_recovered_log(&mut self, key: BranchKey, mut log: ActiveLog) {
+        let (first_lsn, archived_lsn) = (log.index.get_start_lsn(), log.get_progress().archived);
+        log.unchecked_lsn = first_lsn
+            .filter(|it| *it < archived_lsn)
+            .map(|_| archived_lsn);
         self.active.insert(key, log);
         self.publish_progress(key);
         self.deactivate_log(key);
+    }
+
+    pub fn finish_archive_check(&mut self, key: BranchKey) {
+        if let Some(log) = self.active.get_mut(&key) {
+            log.unchecked_lsn = None;
+        }
     }
 
     fn build_context(&self, now: Now, frame_bytes: u64) -> Context {
@@ -323,7 +336,8 @@ impl Store {
     fn deactivate_log(&mut self, key: BranchKey) {
         let is_complete = |log: &ActiveLog| {
             let progress = log.get_progress();
-            let is_held = self.backup_seen_at.is_some() && log.is_backup_pending();
+            let is_held = self.backup_seen_at.is_some() && log.is_backup_pending()
+                || log.unchecked_lsn.is_some();
             progress.archived == progress.end && !log.has_archiver && !is_held
         };
         if self.active.get(&key).is_some_and(is_complete)

@@ -71,6 +71,8 @@ use types::{ClusterFormat, DiskId, FormatVersion, NodeAddress, TenantId, Timesta
 
 /// Exists in the data directory of a log node whose cluster has a backup.
 pub const KEPT_RECORDS_DIRECTORY_NAME: &str = "kept-records";
+/// In the data directory of a controller. It describes the store that the node remembers.
+pub const CATALOG_VERSIONS_FILE_NAME: &str = "catalog.versions";
 const LOCK_FILE_NAME: &str = "node.lock";
 /// The subdirectories in which some role deletes files at its start.
 const CACHE_DIRECTORY_NAMES: [&str; 3] = ["cache", "computes", "layers"];
@@ -208,7 +210,7 @@ impl Node {
         let _ = confirmation.wait_for(|is_confirmed| *is_confirmed).await;
     }
 
-    /// A log node must call this, or it accepts no new location of its store.
+    /// A log node or a controller must call this, or it accepts no new location of its store.
     pub fn set_copy_check(&self, check: CopyCheck) {
         self.store_gates.copy_check.send_replace(Some(check));
     }

@@ -87,7 +87,7 @@ pub struct StoreGates {
     pub is_suspended: watch::Sender<bool>,
     /// False while the location is new to this node, and none of the nodes registered there has confirmed it.
     pub is_confirmed: watch::Sender<bool>,
-    /// A log node accepts a new location only once it has set this, and the check has passed.
+    /// A log node or a controller accepts a new location only once it has set this, and the check has passed.
     pub copy_check: watch::Sender<Option<CopyCheck>>,
     pub heartbeat_requests: mpsc::UnboundedSender<HeartbeatRequest>,
     request_gate: watch::Sender<bool>,
@@ -181,7 +181,9 @@ pub fn connect_store(
     };
     if role == Role::Controller && expected.is_none() {
         // Unlike a journal or a cache, a controller's disk holds nothing that a backup contradicts.
-        let _ = std::fs::remove_file(data_directory.join(HEARTBEAT_FILE_NAME));
+        for name in [HEARTBEAT_FILE_NAME, crate::CATALOG_VERSIONS_FILE_NAME] {
+            let _ = std::fs::remove_file(data_directory.join(name));
+        }
     }
     let (id_sender, id_receiver) = watch::channel(known_id);
     let (objects, receiver) = (gated_objects.clone(), id_receiver.clone());
@@ -453,6 +455,9 @@ impl Verification {
                 ));
             }
         };
+        if is_controller && self.expected.is_some() {
+            self.run_copy_check().await?;
+        }
         // The operator can still complete the copy.
         if self.role == Role::LogNode
             && self.expected.is_some()

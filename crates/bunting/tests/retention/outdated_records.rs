@@ -49,8 +49,31 @@ async fn running_controller_applies_the_window_that_is_set_after_a_loss() {
     }
 }
 
+/// Returns once controller-1 has written the version of tenant shop to its file. A change waits for that
+/// only briefly, so a stalled disk can delay it.
+pub async fn wait_for_local_version(cluster: &TestCluster) {
+    let catalog = catalog::Catalog::new(&cluster.connect_object_store());
+    let version = catalog.read_stored_tenant("shop").await.unwrap().version;
+    let path = cluster
+        .get_node("controller-1")
+        .data_dir
+        .join("catalog.versions");
+    test_cluster::wait_until("the controller's file has the version", async || {
+        let bytes = std::fs::read(&path).unwrap_or_default();
+        bytes.windows(8).any(|it| it == version.to_be_bytes())
+    })
+    .await;
+}
+
+#[derive(PartialEq)]
+enum Restart {
+    Never,
+    WithVersions,
+    WithoutVersions,
+}
+
 /// Returns whether a rotation succeeds on an outdated record, and the previous password still works.
-async fn is_rotation_ignored(cluster: &TestCluster, restarts_controller: bool) -> bool {
+async fn is_rotation_ignored(cluster: &TestCluster, restart: Restart) -> bool {
     const KEY: &str = "catalog/tenants/shop";
     let (main, objects) = (
         cluster.create_tenant("shop").await,
@@ -67,8 +90,14 @@ async fn is_rotation_ignored(cluster: &TestCluster, restarts_controller: bool) -
     cluster
         .run_command(&["compute", "restart", "shop", "main"])
         .await;
+    wait_for_local_version(cluster).await;
     objects.put_object(KEY, backup).await.unwrap();
-    if restarts_controller {
+    if restart == Restart::WithoutVersions {
+        cluster.kill_node("controller-1");
+        let directory = cluster.get_node("controller-1").data_dir;
+        std::fs::remove_file(directory.join("catalog.versions")).unwrap();
+        cluster.start_node("controller-1").await;
+    } else if restart == Restart::WithVersions {
         cluster.restart_node("controller-1").await;
     }
     match cluster
@@ -90,23 +119,48 @@ async fn is_rotation_ignored(cluster: &TestCluster, restarts_controller: bool) -
 
 #[tokio::test(flavor = "multi_thread")]
 async fn running_controller_refuses_an_outdated_tenant_record() {
-    assert!(!is_rotation_ignored(&TestCluster::start().await, false).await);
+    assert!(!is_rotation_ignored(&TestCluster::start().await, Restart::Never).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restarted_controller_refuses_an_outdated_tenant_record() {
-    assert!(!is_rotation_ignored(&TestCluster::start().await, true).await);
+    let cluster = TestCluster::start().await;
+    assert!(!is_rotation_ignored(&cluster, Restart::WithoutVersions).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "documented limit: a version that was not copied is forgotten")]
 async fn restarted_controller_refuses_a_record_whose_newer_version_was_not_copied() {
     let cluster = TestCluster::start().await;
     cluster
         .inject_faults(&["--outage", "--prefix=catalog-versions/"])
         .await;
+    assert!(!is_rotation_ignored(&cluster, Restart::WithVersions).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "documented limit: a version that was not copied is forgotten")]
+async fn controller_without_its_versions_refuses_a_record_whose_newer_version_was_not_copied() {
+    let cluster = TestCluster::start().await;
+    (cluster.inject_faults(&["--outage", "--prefix=catalog-versions/"])).await;
     assert!(
-        !is_rotation_ignored(&cluster, true).await,
+        !is_rotation_ignored(&cluster, Restart::WithoutVersions).await,
         "documented limit: a version that was not copied is forgotten"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_controller_copies_the_version_that_it_had_not_copied() {
+    let cluster = TestCluster::start().await;
+    (cluster.inject_faults(&["--outage", "--prefix=catalog-versions/"])).await;
+    cluster.create_tenant("shop").await;
+    wait_for_local_version(&cluster).await;
+    cluster.kill_node("controller-1");
+    cluster.clear_faults().await;
+    cluster.start_node("controller-1").await;
+    let objects = cluster.connect_object_store();
+    test_cluster::wait_until("the version is copied", async || {
+        let object = objects.get_object("catalog-versions/shop").await;
+        object.unwrap().is_some()
+    })
+    .await;
 }

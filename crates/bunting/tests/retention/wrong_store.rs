@@ -126,6 +126,7 @@ async fn copy_bucket_before_rotation(
         .run_command(&["tenant", "rotate-password", "shop"])
         .await;
     if kills_controller {
+        crate::outdated_records::wait_for_local_version(cluster).await;
         cluster.kill_node("controller-1");
     }
     let heartbeat = read_heartbeat().await.unwrap().bytes;
@@ -151,10 +152,22 @@ async fn stopped_controller_refuses_a_copy_without_its_last_change() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the controller has accepted the copy")]
 async fn killed_controller_refuses_a_copy_without_its_last_change() {
     let cluster = TestCluster::start().await;
     let (backup, backup_url) = copy_bucket_before_rotation(&cluster, true).await;
+    let mut command = build_backup_controller(&cluster, &backup_url);
+    expect_exit(&mut command, "an outdated copy").await;
+    assert_eq!(backup.get_object("nodes/controller-1").await.unwrap(), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the controller has accepted the copy")]
+async fn controller_without_its_versions_refuses_a_copy_without_its_last_change() {
+    let cluster = TestCluster::start().await;
+    let (backup, backup_url) = copy_bucket_before_rotation(&cluster, true).await;
+    // Another controller would lack them too.
+    let directory = cluster.get_node("controller-1").data_dir;
+    std::fs::remove_file(directory.join("catalog.versions")).unwrap();
     let mut command = build_backup_controller(&cluster, &backup_url);
     let mut controller = command.spawn().unwrap();
     let has_registered = async || {
@@ -388,6 +401,34 @@ async fn foreign_or_damaged_heartbeat_does_not_outdate_a_bucket() {
     write.await.unwrap();
     cluster.restart_node("log-1").await;
     wait_for_recorded_heartbeat(&cluster, "log-1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_nodes_upload_again_what_the_bucket_has_lost_while_they_were_stopped() {
+    let builder = TestCluster::builder().with_environment("BUNTING_ARCHIVE_INTERVAL", "300ms");
+    let cluster = builder.start().await;
+    let database = Database::create(&cluster, 10, 1).await;
+    let backup = database.list_objects(&cluster, "log").await;
+    database.write_log(50_000.0).await;
+    let lsn = read_flushed_lsn(&database.branch.connect_client().await).await;
+    let is_archived = async || database.find_archive_end(&cluster).await >= lsn;
+    wait_until("the commits are archived", is_archived).await;
+    // A copy of the head waits until a log node knows that.
+    cluster.create_branch(&database.branch, "copy").await;
+    for name in "controller-1 compute-1 page-1 log-1 log-2 log-3".split(' ') {
+        cluster.stop_node(name).await;
+    }
+    let objects = cluster.connect_object_store();
+    for object in database.list_objects(&cluster, "log").await {
+        if backup.iter().all(|copied| copied.key != object.key) {
+            objects.delete_object(&object.key).await.unwrap();
+        }
+    }
+    cluster.start_all_nodes().await;
+    wait_until("the archive has no gap", is_archived).await;
+    crate::support::wipe_caches(&cluster).await;
+    database.check_head().await;
+    cluster.run_command(&["verify", "ledger"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
