@@ -51,10 +51,7 @@ impl ActiveLog {
 impl Store {
     /// Returns the position below which the frames of `log` may be trimmed.
     pub fn get_trimmable_lsn(&self, log: &ActiveLog) -> Lsn {
-        let mut archived_lsn = log.get_progress().archived;
-        if *crate::archive::HOLDS_FRAMES {
-            archived_lsn = archived_lsn.min(log.confirmed_lsn.max(log.released_lsn));
-        }
+        let archived_lsn = log.get_progress().archived;
         match self.backup_seen_at {
             Some(_) => archived_lsn.min(log.get_retained_lsn()),
             None => archived_lsn,
@@ -149,9 +146,7 @@ pub async fn release_while_budget_is_low<T>(shared: &Shared, end_lsns: &[(Branch
         {
             let mut store = shared.store.lock();
             let journal_bytes = store.appender.get_journal_bytes();
-            if (store.backup_seen_at.is_some() || *crate::archive::HOLDS_FRAMES)
-                && store.budget.is_low(journal_bytes)
-            {
+            if store.backup_seen_at.is_some() && store.budget.is_low(journal_bytes) {
                 let byte_counts = end_lsns.iter();
                 let byte_counts = byte_counts.map(|&(key, lsn)| store.release_archived(key, lsn));
                 counter!(ABANDONED_BYTES_METRIC).increment(byte_counts.sum());

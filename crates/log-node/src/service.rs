@@ -114,7 +114,6 @@ impl LogService {
         background_tasks.spawn(archive::run_archivers(shared.clone(), unarchived_receiver));
         background_tasks.spawn(archive::decide_abandoned_tails(shared.clone()));
         background_tasks.spawn(archive::repair_archive_ends(shared.clone()));
-        background_tasks.spawn(archive::confirm_uploads(shared.clone()));
         background_tasks.spawn(reclaim::reclaim_segments(shared.clone(), disk.control_file));
         background_tasks.spawn(maintenance::preallocate_segments(shared.clone()));
         background_tasks.spawn(maintenance::flush_hints(shared.clone()));

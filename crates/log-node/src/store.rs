@@ -41,7 +41,6 @@ pub struct ActiveLog {
     pub released_lsn: Lsn,
     /// The archived position at the node's start, until the store is known to have the log before it.
     pub unchecked_lsn: Option<Lsn>,
-    pub confirmed_lsn: Lsn,
     /// The rank of the member that last reported an upload, until the archiver takes it.
     pub reported_uploader_rank: Option<usize>,
     used_at: Duration,
@@ -61,7 +60,6 @@ impl ActiveLog {
             backed_up_lsn: Lsn::ZERO,
             released_lsn: Lsn::ZERO,
             unchecked_lsn: None,
-            confirmed_lsn: Lsn::ZERO,
             reported_uploader_rank: None,
             used_at: Duration::ZERO,
             paused_until: Duration::ZERO,

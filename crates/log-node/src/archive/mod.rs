@@ -5,14 +5,12 @@
 
 mod archiver;
 mod copy_check;
-mod frame_hold;
 mod gap_repair;
 mod peers;
 mod tails;
 mod upload;
 
 pub use copy_check::check_copy;
-pub use frame_hold::{HOLDS_FRAMES, confirm_uploads};
 pub use gap_repair::repair_archive_ends;
 pub use peers::exchange_archived;
 pub use tails::decide_abandoned_tails;
