@@ -202,6 +202,28 @@ async fn the_replication_attribute_permits_only_logical_decoding() {
     }
 }
 
+/// Uses 1,000 transaction IDs, and waits until the slot `feed` is invalid.
+async fn exceed_slot_age(client: &Client) {
+    let commits = "DO $$ BEGIN FOR i IN 1..1000 LOOP \
+        BEGIN INSERT INTO items VALUES (-i); EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$";
+    run_statements(client, &[commits]).await;
+    wait_until("the slot is invalid", async || {
+        query_text(client, SLOT_STATUS).await == "feed true"
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_without_a_consumer_does_not_block_freezing() {
+    let settings = "bunting.slot_xid_age_max=1000";
+    let builder = TestCluster::builder().with_environment("BUNTING_POSTGRES_SETTINGS", settings);
+    let cluster = builder.start().await;
+    let (_, client) = create_publisher(&cluster).await;
+    run_statements(&client, &[CREATE_SLOT, "INSERT INTO items VALUES (1)"]).await;
+    assert_eq!(query_text(&client, SLOT_STATUS).await, "feed false");
+    exceed_slot_age(&client).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_neither_fills_the_disk_nor_blocks_freezing() {
     let settings = "bunting.slot_xid_age_max=1000";
@@ -219,8 +241,6 @@ async fn a_slot_neither_fills_the_disk_nor_blocks_freezing() {
     assert!(error.message().contains("data file for XID"), "{error}");
 
     assert_eq!(query_text(&client, SLOT_STATUS).await, "feed false");
-    let commits = "DO $$ BEGIN FOR i IN 1..1000 LOOP \
-        BEGIN INSERT INTO items VALUES (-i); EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$";
     // This consumer confirms nothing, and reconnects as soon as it is terminated.
     let hold_slot = async {
         loop {
@@ -257,11 +277,7 @@ async fn a_slot_neither_fills_the_disk_nor_blocks_freezing() {
             query_text(&client, IS_ACTIVE).await == "t"
         })
         .await;
-        run_statements(&client, &[commits]).await;
-        wait_until("the slot is invalid", async || {
-            query_text(&client, SLOT_STATUS).await == "feed true"
-        })
-        .await;
+        exceed_slot_age(&client).await;
     };
     tokio::select! {
         () = hold_slot => {}

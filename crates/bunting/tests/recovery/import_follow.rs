@@ -396,8 +396,10 @@ async fn cut_over_refuses_unstreamed_writes_and_fences_an_earlier_cut_over() {
     drop(blocker);
     assert!(second.wait().await.unwrap().success());
 
-    let source = connect_read_write(&url).await;
     let insertion = "INSERT INTO audit DEFAULT VALUES";
+    // This session precedes the cut-over.
+    assert!(source.batch_execute(insertion).await.is_err());
+    let source = connect_read_write(&url).await;
     let refusal = source.batch_execute(insertion).await.unwrap_err();
     assert_eq!(refusal.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION));
     let client = main.connect_client().await;
@@ -477,8 +479,9 @@ async fn guide_moves_a_database_in_and_out_and_another_tenant_follows_it() {
         last_id
     );
     assert!(query_i64(&copy, insertion).await > last_id);
-    let client = connect_read_write(&main.url).await;
-    assert!(client.batch_execute(insertion).await.is_err());
+    for session in [client, connect_read_write(&main.url).await] {
+        assert!(session.batch_execute(insertion).await.is_err());
+    }
 
     // A later copy of that source lacks the triggers that stop its writes.
     let third = Branch::from(

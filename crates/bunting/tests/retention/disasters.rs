@@ -323,6 +323,12 @@ async fn wrong_bucket_is_refused_and_a_damaged_tenant_is_named() {
         assert!(message.contains("damaged: log object log/"), "{message}");
     }
     assert!(!objects_directory.join("recovery").exists());
+    // A recovery that is interrupted after its first change leaves this file.
+    let progress_path = (cluster.get_node("backup-store").data_dir).with_file_name("recovery.json");
+    assert!(!progress_path.exists());
+    std::fs::write(progress_path, "null").unwrap();
+    let refusal = cluster.try_start_all_nodes().await.unwrap_err();
+    assert!(refusal.get_message().contains("a recovery is unfinished"));
     let report = cluster
         .run_command(&["recover", "--confirm", "--skip-damaged"])
         .await;
@@ -428,6 +434,15 @@ async fn name_of_a_tenant_whose_record_is_missing_is_not_given_to_a_new_one() {
 
 #[tokio::test]
 async fn backup_has_both_tenants_if_a_record_is_lost_and_its_name_is_used_again() {
+    check_reused_name(false).await;
+}
+
+#[tokio::test]
+async fn backup_keeps_a_lost_tenant_after_the_purge_of_the_successor_to_its_name() {
+    check_reused_name(true).await;
+}
+
+async fn check_reused_name(purges_successor: bool) {
     let (cluster, main) = start_cluster().await;
     insert_row(&main, "first").await;
     cluster.suspend_compute(&main).await;
@@ -443,11 +458,17 @@ async fn backup_has_both_tenants_if_a_record_is_lost_and_its_name_is_used_again(
     assert_eq!(wait_for_backup(&cluster).await["tenant_count"], 2);
     let failures = cluster.read_metric("backup-1", "bunting_backup_failures_total");
     assert!(failures.await > 0.0);
+    if purges_successor {
+        (cluster.run_command(&["tenant", "delete", "shop", "--purge"])).await;
+        wait_for_backup(&cluster).await;
+    }
 
     lose_region(&cluster).await;
     cluster.run_command(&["recover", "--confirm"]).await;
     cluster.start_all_nodes().await;
-    assert_eq!(read_rows(&successor).await, "successor");
+    if !purges_successor {
+        assert_eq!(read_rows(&successor).await, "successor");
+    }
     let name = format!("shop-lost-{}", main.json["tenant_id"].as_str().unwrap());
     let shown = cluster.run_command(&["branch", "url", &name, "main"]).await;
     let url = shown["url"].as_str().unwrap().to_owned();
