@@ -35,6 +35,9 @@ pub struct NodeView {
     pub has_missed_ping: bool,
     /// Several pings in a row got no response, and the node has answered for at most a few seconds since.
     pub was_recently_silent: bool,
+    /// How often the node's current process has failed several pings and recovered, since its last
+    /// minute without that. Zero once the node refuses a connection.
+    pub flap_count: u32,
     pub is_draining: bool,
     /// Present on a log node that has answered a ping.
     pub incarnation: Option<Incarnation>,
@@ -448,6 +451,7 @@ pub(crate) mod tests {
             is_answering: true,
             has_missed_ping: false,
             was_recently_silent: false,
+            flap_count: 0,
             is_draining: false,
             incarnation: None,
             load: 0,

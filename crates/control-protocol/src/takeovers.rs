@@ -3,6 +3,9 @@
 //! After an outage of many page nodes, the first one to return is the only candidate for every shard.
 //! It has none of their data, and their owners are about to return too. So such a takeover is
 //! deferred, for a bounded time.
+//!
+//! Nodes that lack CPU time flap: they count as down in turn. A takeover between two of them helps
+//! nobody and repeats the ingest, so it waits for a backoff that grows with their flaps.
 
 use crate::{
     placement::{NodeView, Topology},
@@ -18,6 +21,9 @@ const SHARED_OUTAGE_DELAY: Duration = Duration::from_secs(3);
 pub(crate) const OVERLOAD_DELAY: Duration = Duration::from_secs(20);
 /// The multiple of an equal share of a tenant's shards. It covers the loss of half of the nodes.
 const SHARE_FACTOR_MAX: usize = 2;
+/// By the lower flap count of the owner and the target. The last entry also applies to higher counts,
+/// and is below `OVERLOAD_DELAY`, for which a command waits.
+const FLAP_BACKOFF_SECONDS: [u64; 5] = [0, 0, 4, 8, 16];
 
 #[derive(Debug, Default)]
 pub(crate) struct TakeoverPlan {
@@ -34,6 +40,11 @@ struct Planner<'a> {
     /// Zero if no node has reported the tenant among its largest.
     shard_bytes: u64,
     owned_count_max: usize,
+}
+
+fn compute_flap_backoff(owner: &NodeView, target: &NodeView) -> Duration {
+    let flap_count = owner.flap_count.min(target.flap_count) as usize;
+    Duration::from_secs(FLAP_BACKOFF_SECONDS[flap_count.min(FLAP_BACKOFF_SECONDS.len() - 1)])
 }
 
 impl Planner<'_> {
@@ -75,20 +86,23 @@ impl Planner<'_> {
 
     fn choose_target(&self, shard: &PageShard) -> Option<NodeAddress> {
         let (topology, source) = (self.topology, &shard.node);
+        // A source that was removed does not return.
+        let owner = (topology.find_node(&source.name)).filter(|_| topology.is_listed(source));
+        let is_backoff_over = |node: &NodeView| {
+            owner.is_none_or(|owner| owner.down_time >= compute_flap_backoff(owner, node))
+        };
         let warm_node = (shard.standby.iter().chain(&shard.displaced_owner))
             .filter(|node| !topology.is_down(node))
             .filter_map(|node| topology.find_node(&node.name))
-            .find(|node| node.can_take_over_from(topology, source));
+            .find(|node| node.can_take_over_from(topology, source) && is_backoff_over(node));
         if let Some(node) = warm_node {
             // Its next pings show whether it has failed together with the owner.
             return (!node.has_missed_ping).then(|| node.record.node.clone());
         }
-        // A source that was removed does not return.
-        let down_time = (topology.find_node(&source.name))
-            .filter(|_| topology.is_listed(source))
-            .map(|node| node.down_time);
+        let down_time = owner.map(|node| node.down_time);
         let is_stable = |node: &NodeView| {
             !node.has_missed_ping
+                && is_backoff_over(node)
                 && node.up_time >= down_time.unwrap_or_default().min(SHARED_OUTAGE_DELAY)
         };
         let has_waited =

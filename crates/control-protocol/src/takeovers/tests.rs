@@ -170,3 +170,51 @@ fn standby_and_earlier_format_version_record_no_displaced_owner() {
         assert_eq!(Vec::from_iter(actual), [false, expected]);
     }
 }
+
+#[test]
+fn flapping_nodes_take_shards_from_each_other_only_after_a_backoff() {
+    for (flap_count, backoff_seconds) in [(2, 4), (3, 8), (4, 16), (1000, 16)] {
+        for has_standby in [false, true] {
+            let mut cluster = Cluster::new(3, 1, 1);
+            cluster.tenant.page_shards[0].standby = has_standby.then(|| cluster.get_address(1));
+            for node in &mut cluster.topology.nodes {
+                node.flap_count = flap_count;
+            }
+            cluster.mark_down([0], backoff_seconds - 1);
+            assert_eq!(cluster.apply_takeovers(), (0, true), "{flap_count} flaps");
+            cluster.mark_down([0], backoff_seconds);
+            assert_eq!(cluster.apply_takeovers(), (1, false), "{flap_count} flaps");
+        }
+    }
+}
+
+#[test]
+fn backoff_applies_only_if_both_the_owner_and_the_target_flap() {
+    // The counts of the owner, its standby and a third node, and the expected target.
+    for (flap_counts, expected_index) in [([1, 9, 9], 1), ([9, 1, 0], 1), ([9, 9, 1], 2)] {
+        let mut cluster = Cluster::new(3, 1, 1);
+        cluster.tenant.page_shards[0].standby = Some(cluster.get_address(1));
+        for (node, flap_count) in cluster.topology.nodes.iter_mut().zip(flap_counts) {
+            node.flap_count = flap_count;
+        }
+        cluster.mark_down([0], 0);
+        assert_eq!(cluster.apply_takeovers(), (1, false), "{flap_counts:?}");
+        let expected = cluster.get_address(expected_index);
+        assert_eq!(cluster.tenant.page_shards[0].node, expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node that has flapped once takes a shard")]
+fn first_takeover_between_slow_nodes_is_deferred() {
+    let mut cluster = Cluster::new(2, 1, 1);
+    for node in &mut cluster.topology.nodes {
+        node.flap_count = 1;
+    }
+    cluster.mark_down([0], 1);
+    assert_eq!(
+        cluster.apply_takeovers(),
+        (0, true),
+        "known issue: a node that has flapped once takes a shard"
+    );
+}

@@ -1,5 +1,6 @@
 //! Decides from the replies to pings whether a node can do its work. No I/O.
 
+use super::flaps::FlapCounter;
 use crate::request_clock::CLOCK_SOURCE_COUNT;
 use node::{DISK_STALL_SECONDS_MIN, NodeRecord, NodeStatus, Role};
 use std::{
@@ -52,6 +53,7 @@ pub struct Observation {
     /// The latest consecutive pings for which `is_reachable_for_others` held.
     partitioned_ping_count: u32,
     pub was_recently_silent: bool,
+    pub flaps: FlapCounter,
     /// The pings that the node's current process has answered.
     process_ping_count: u32,
     /// The node's starts since a process last answered `ANSWERED_PINGS_UNTIL_STABLE` pings.
@@ -73,6 +75,7 @@ impl Observation {
             faulty_ping_count: 0,
             partitioned_ping_count: 0,
             was_recently_silent: false,
+            flaps: FlapCounter::default(),
             process_ping_count: 0,
             unstable_start_count: 0,
             last_healthy_at: Instant::now(),
@@ -408,7 +411,8 @@ mod tests {
             node.record.disk = Some(disk);
             node.last_healthy_at -= Duration::from_secs(1);
             let (address, last_healthy_at) = (node.record.node.clone(), node.last_healthy_at);
-            super::super::record_ping(&mut nodes, &address, None, Timestamp::ZERO);
+            let outcome = super::super::PingOutcome::Timeout;
+            super::super::record_ping(&mut nodes, &address, None, outcome, Timestamp::ZERO);
             let is_delay_running = nodes.0["log-1"].last_healthy_at == last_healthy_at;
             assert_eq!(is_delay_running, reachable_disks.is_empty());
         }

@@ -1,6 +1,7 @@
 //! Failure detection by pings, and a clock that no single wrong clock can advance.
 
 mod diagnosis;
+mod flaps;
 mod lost_records;
 
 use crate::{Controller, cleanup_clock::CleanupClock};
@@ -11,6 +12,7 @@ use control_protocol::{
     reversed_failovers::Failover,
 };
 use diagnosis::{Observation, Observations, PING_TIMEOUT_MAX};
+use flaps::PingOutcome;
 use node::{NodeStatus, Ping};
 use parking_lot::Mutex;
 use std::{
@@ -148,6 +150,7 @@ impl ClusterView for Controller {
                 is_answering: is_serving && !node.is_down(),
                 has_missed_ping: node.unanswered_ping_count > 0,
                 was_recently_silent: node.was_recently_silent,
+                flap_count: node.flaps.get_count(),
                 incarnation: node
                     .status
                     .as_ref()
@@ -242,7 +245,7 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
     let client = &controller.node.client;
     let mut timeout = PING_TIMEOUT_MAX;
     loop {
-        let next_ping_at = tokio::time::Instant::now() + PING_INTERVAL;
+        let started_at = tokio::time::Instant::now();
         let sent_at = Timestamp::now();
         let response = client
             .call_with_timeout(&target.address, &Ping, timeout)
@@ -254,16 +257,24 @@ async fn ping_node(controller: Arc<Controller>, target: types::NodeAddress) {
                 // The connection may predate the rise of the version.
                 && status.condition.format_version_max >= controller.get_format_version()
         });
+        let outcome = match &status {
+            Some(status) => PingOutcome::Response {
+                start_id: status.start_id,
+            },
+            None if started_at.elapsed() >= timeout => PingOutcome::Timeout,
+            None => PingOutcome::Refusal,
+        };
         match record_ping(
             &mut controller.health.nodes.lock(),
             &target,
             status,
+            outcome,
             sent_at,
         ) {
             Some(next_timeout) => timeout = next_timeout,
             None => return,
         }
-        tokio::time::sleep_until(next_ping_at).await;
+        tokio::time::sleep_until(started_at + PING_INTERVAL).await;
     }
 }
 
@@ -272,6 +283,7 @@ fn record_ping(
     nodes: &mut Observations,
     target: &types::NodeAddress,
     status: Option<NodeStatus>,
+    outcome: PingOutcome,
     sent_at: Timestamp,
 ) -> Option<Duration> {
     let increment_if = |condition, count: u32| {
@@ -319,6 +331,7 @@ fn record_ping(
     if node.is_down() || node.status.is_none() {
         node.last_down_at = Instant::now();
     }
+    node.flaps.record_ping(outcome, node.faulty_ping_count);
     if was_down && !node.is_down() {
         tracing::info!(name = target.name, "node is up");
     }

@@ -59,6 +59,7 @@ impl View {
             is_answering: true,
             has_missed_ping: false,
             was_recently_silent: false,
+            flap_count: 0,
             is_draining: false,
             incarnation: None,
             load: 0,
