@@ -23,6 +23,8 @@ const ENTRY_BYTES: usize = 13;
 const FORK_ID_BYTES: usize = 9;
 /// Set in the fork byte of a delta that removes the fork.
 const REMOVAL_FLAG: u8 = 0x80;
+/// Limits the hash tables of all shards of a branch together, to about 10 MB.
+const NAMED_FORKS_PER_BRANCH_MAX: usize = 1 << 18;
 const VALIDATED: &str = "a shared bucket must be validated";
 
 type Entry = [u8; ENTRY_BYTES];
@@ -44,6 +46,15 @@ pub(crate) fn encode_entry((relation, fork): ForkId, block_count: u32) -> Entry 
     entry[4..8].copy_from_slice(&relation.file_number.to_be_bytes());
     entry[8] = fork as u8;
     entry[FORK_ID_BYTES..].copy_from_slice(&block_count.to_be_bytes());
+    entry
+}
+
+/// `None` removes the fork.
+fn encode_delta(fork: ForkId, block_count: Option<u32>) -> Entry {
+    let mut entry = encode_entry(fork, block_count.unwrap_or(0));
+    if block_count.is_none() {
+        entry[8] |= REMOVAL_FLAG;
+    }
     entry
 }
 
@@ -107,42 +118,84 @@ pub(crate) fn apply_deltas<'a>(
 pub(crate) struct SharedBuckets(Mutex<FxHashMap<u32, Weak<Vec<Entry>>>>);
 
 impl SharedBuckets {
-    fn share_buckets(&self, buckets: &[Bytes]) -> Result<Vec<Arc<Vec<Entry>>>> {
-        let share_bucket = |bucket: &Bytes| {
-            let (entries, checksum) = (split_entries(bucket)?, crc_fast::crc32_iscsi(bucket));
-            let mut shared = self.0.lock().expect("no holder panics");
-            let known = shared.get(&checksum).and_then(Weak::upgrade);
-            if let Some(known) = known.filter(|known| known[..] == *entries) {
-                return Ok(known);
-            }
-            entries
-                .iter()
-                .try_for_each(|it| decode_entry(it).map(drop))?;
-            if shared.len() == shared.capacity() {
-                shared.retain(|_, bucket| bucket.strong_count() > 0);
-            }
-            let bucket = Arc::new(entries.to_vec());
-            shared.insert(checksum, Arc::downgrade(&bucket));
-            Ok(bucket)
-        };
-        buckets.iter().map(share_bucket).collect()
+    fn share_bucket(&self, bucket: &[u8]) -> Result<Arc<Vec<Entry>>> {
+        let (entries, checksum) = (split_entries(bucket)?, crc_fast::crc32_iscsi(bucket));
+        let mut shared = self.0.lock().expect("no holder panics");
+        let known = shared.get(&checksum).and_then(Weak::upgrade);
+        if let Some(known) = known.filter(|known| known[..] == *entries) {
+            return Ok(known);
+        }
+        entries
+            .iter()
+            .try_for_each(|it| decode_entry(it).map(drop))?;
+        if shared.len() == shared.capacity() {
+            shared.retain(|_, bucket| bucket.strong_count() > 0);
+        }
+        let bucket = Arc::new(entries.to_vec());
+        shared.insert(checksum, Arc::downgrade(&bucket));
+        Ok(bucket)
     }
 }
 
 /// The directory at the ingest position. Each change also adds its versions to a batch.
 pub(crate) struct RelationDirectory {
-    /// Where ingest started.
+    /// At the start of ingest, or at the last merge.
     buckets: Vec<Arc<Vec<Entry>>>,
     /// The forks that records have named since. `None` hides an entry of `buckets`.
     block_counts: FxHashMap<ForkId, Option<u32>>,
+    /// At this length, `block_counts` is merged into `buckets`.
+    named_count_max: usize,
+    shared: Arc<SharedBuckets>,
 }
 
 impl RelationDirectory {
-    pub fn new(buckets: &[Bytes], shared: &SharedBuckets) -> Result<Self> {
+    pub fn new(buckets: &[Bytes], shared: &Arc<SharedBuckets>, shard_count: u8) -> Result<Self> {
+        let buckets = buckets.iter().map(|bucket| shared.share_bucket(bucket));
         Ok(Self {
-            buckets: shared.share_buckets(buckets)?,
+            buckets: buckets.collect::<Result<_>>()?,
             block_counts: FxHashMap::default(),
+            named_count_max: NAMED_FORKS_PER_BRANCH_MAX / usize::from(shard_count),
+            shared: shared.clone(),
         })
+    }
+
+    #[cold]
+    fn merge_named_forks(&mut self) {
+        let mut deltas = vec![Vec::new(); BUCKET_COUNT];
+        for (fork, block_count) in std::mem::take(&mut self.block_counts) {
+            if block_count != self.get_initial_count(fork) {
+                deltas[get_bucket_index(fork.0)].extend(encode_delta(fork, block_count));
+            }
+        }
+        let pairs = self.buckets.iter_mut().zip(deltas);
+        for (bucket, delta) in pairs.filter(|(_, delta)| !delta.is_empty()) {
+            let merged = apply_deltas(bucket.as_flattened(), std::iter::once(&delta[..]));
+            *bucket = (merged.and_then(|it| self.shared.share_bucket(&it))).expect(VALIDATED);
+        }
+    }
+
+    /// Follows the change of `block_counts`.
+    fn push_change(&mut self, fork: ForkId, block_count: Option<u32>, lsn: Lsn, batch: &mut Batch) {
+        let delta = encode_delta(fork, block_count);
+        let key = build_bucket_key(get_bucket_index(fork.0));
+        batch.push_version(key, lsn, VersionKind::Delta, &delta);
+        // Shards share the merged buckets only if they merge after the same change. So the change
+        // itself decides, which does not depend on where each has started.
+        let (named_count, count_max) = (self.block_counts.len(), self.named_count_max);
+        let is_boundary = || (crc_fast::crc32_iscsi(&delta) as usize).is_multiple_of(count_max / 8);
+        if named_count >= count_max / 32 && (named_count >= count_max || is_boundary()) {
+            self.merge_named_forks();
+        }
+    }
+
+    #[cold]
+    fn add_named_fork(&mut self, fork: ForkId) -> Option<u32> {
+        if self.block_counts.len() >= self.named_count_max {
+            self.merge_named_forks();
+        }
+        let initial_count = self.get_initial_count(fork);
+        self.block_counts.insert(fork, initial_count);
+        initial_count
     }
 
     #[cold]
@@ -178,7 +231,7 @@ impl RelationDirectory {
 
     pub fn set_block_count(&mut self, fork: ForkId, block_count: u32, lsn: Lsn, batch: &mut Batch) {
         self.block_counts.insert(fork, Some(block_count));
-        push_entry(fork.0, encode_entry(fork, block_count), lsn, batch);
+        self.push_change(fork, Some(block_count), lsn, batch);
     }
 
     pub fn create_fork(&mut self, fork: ForkId, lsn: Lsn, batch: &mut Batch) {
@@ -190,11 +243,8 @@ impl RelationDirectory {
     /// Extends `fork` to include `block`.
     #[inline]
     pub fn include_block(&mut self, fork: ForkId, block: u32, lsn: Lsn, batch: &mut Batch) {
-        let block_count = self.block_counts.get(&fork).copied().unwrap_or_else(|| {
-            let initial_count = self.get_initial_count(fork);
-            self.block_counts.insert(fork, initial_count);
-            initial_count
-        });
+        let known = self.block_counts.get(&fork).copied();
+        let block_count = known.unwrap_or_else(|| self.add_named_fork(fork));
         if block >= block_count.unwrap_or(0) {
             self.set_block_count(fork, block.saturating_add(1), lsn, batch);
         }
@@ -236,16 +286,9 @@ impl RelationDirectory {
             Some(_) => self.block_counts.insert(fork, None),
             None => self.block_counts.remove(&fork),
         };
-        let mut entry = encode_entry(fork, 0);
-        entry[8] |= REMOVAL_FLAG;
-        push_entry(fork.0, entry, lsn, batch);
+        self.push_change(fork, None, lsn, batch);
         block_count
     }
-}
-
-fn push_entry(relation: RelationId, entry: Entry, lsn: Lsn, batch: &mut Batch) {
-    let key = build_bucket_key(get_bucket_index(relation));
-    batch.push_version(key, lsn, VersionKind::Delta, &entry);
 }
 
 #[cfg(test)]
@@ -273,9 +316,9 @@ mod tests {
             };
             Vec::from_iter((0..BUCKET_COUNT).map(build_bucket))
         };
-        let (shared, batch) = (SharedBuckets::default(), &mut Batch::default());
+        let (shared, batch) = (Arc::default(), &mut Batch::default());
         let [mut changed, other] =
-            [(); 2].map(|()| RelationDirectory::new(&read_buckets(), &shared).unwrap());
+            [(); 2].map(|()| RelationDirectory::new(&read_buckets(), &shared, 1).unwrap());
         let mut pairs = changed.buckets.iter().zip(&other.buckets);
         assert!(pairs.all(|(left, right)| Arc::ptr_eq(left, right)));
         changed.remove_relation(first.0, Lsn(1), batch);
@@ -287,11 +330,81 @@ mod tests {
         assert!(other.block_counts.is_empty());
     }
 
+    fn build_fork(file_number: u32) -> ForkId {
+        let relation = RelationId {
+            database: 5,
+            file_number,
+        };
+        (relation, Fork::Main)
+    }
+
+    fn create_empty_directory(shared: &Arc<SharedBuckets>) -> RelationDirectory {
+        RelationDirectory::new(&vec![Bytes::new(); BUCKET_COUNT], shared, 64).unwrap()
+    }
+
+    #[test]
+    fn shards_share_the_forks_that_their_log_has_created() {
+        let (shared, batch) = (Arc::default(), &mut Batch::default());
+        let mut shards = [(); 2].map(|()| create_empty_directory(&shared));
+        for file_number in 0..20_000 {
+            for shard in &mut shards {
+                shard.create_fork(build_fork(file_number), Lsn(1), batch);
+            }
+            if file_number == 777 {
+                // This is its state after a restart.
+                shards[1].merge_named_forks();
+            }
+        }
+        let mut pairs = shards[0].buckets.iter().zip(&shards[1].buckets);
+        assert!(pairs.all(|(left, right)| Arc::ptr_eq(left, right)));
+        let [directory, _] = &mut shards;
+        assert_eq!(directory.list_forks(5).len(), 20_000);
+        for file_number in 0..20_000 {
+            directory.include_block(build_fork(file_number), 0, Lsn(2), batch);
+        }
+        for file_number in 0..20_000 {
+            directory.include_block(build_fork(file_number), 0, Lsn(3), batch);
+            assert!(directory.block_counts.len() <= 4096);
+        }
+        directory.remove_database(5, Lsn(4), batch);
+        assert!(directory.block_counts.len() <= 4096);
+        assert_eq!(directory.list_forks(5), []);
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig {
             rng_seed: proptest::test_runner::RngSeed::Fixed(1),
             ..ProptestConfig::default()
         })]
+
+        #[test]
+        fn merges_change_no_block_count(
+            changes in prop::collection::vec((0..60u32, 0..3u8, 0..9u32), 0..400),
+        ) {
+            let mut directory = create_empty_directory(&Arc::default());
+            directory.named_count_max = 32;
+            let (mut expected, batch) = (BTreeMap::<_, u32>::new(), &mut Batch::default());
+            for (index, (file_number, operation, block)) in (1..).zip(changes) {
+                let (fork, lsn) = (build_fork(file_number), Lsn(index));
+                match operation {
+                    0 => {
+                        directory.include_block(fork, block, lsn, batch);
+                        let count = expected.entry(fork).or_default();
+                        *count = (*count).max(block + 1);
+                    }
+                    1 => {
+                        directory.truncate_fork(fork, block, lsn, batch);
+                        expected.entry(fork).and_modify(|count| *count = (*count).min(block));
+                    }
+                    _ => {
+                        directory.remove_relation(fork.0, lsn, batch);
+                        expected.remove(&fork);
+                    }
+                }
+                prop_assert_eq!(directory.get_block_count(fork), expected.get(&fork).copied());
+            }
+            prop_assert_eq!(directory.list_forks(5), Vec::from_iter(expected));
+        }
 
         #[test]
         fn folds_deltas_like_a_map(

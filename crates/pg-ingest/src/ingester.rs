@@ -70,7 +70,8 @@ impl Ingester {
             reader.read_databases(point.lsn),
             reader.read_directory_buckets(point.lsn)
         )?;
-        let directory = RelationDirectory::new(&buckets, &reader.template.shared_buckets)?;
+        let shared = &reader.template.shared_buckets;
+        let directory = RelationDirectory::new(&buckets, shared, reader.shard.count)?;
         let cursor = Cursor { point, ..cursor };
         Ok(Self {
             translator: Box::new(Translator::new(

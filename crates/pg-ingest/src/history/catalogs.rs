@@ -87,7 +87,7 @@ pub(super) struct HeadCatalogs<'a> {
     snapshot: Snapshot,
     /// For a row and a block, the last position at which the block is known to have held it. The
     /// next hint after a lookup's position is right unless the row has moved in between, so this
-    /// spares most scans.
+    /// spares most scans. The blocks in `scans` are hints too, and are not repeated here.
     block_hints: Mutex<BTreeMap<(CatalogId, RowKey, u32), Lsn>>,
     scans: Memo<CatalogId, Rows>,
     relations: Mutex<RelationVersions>,
@@ -154,16 +154,20 @@ impl<'a> HeadCatalogs<'a> {
         key: RowKey,
     ) -> Result<Option<Arc<CatalogRow>>> {
         let head_rows = self.scan_head(id).await?;
+        let head_row = head_rows.get(&key).map(|(_, row)| row);
         if snapshot.lsn == self.snapshot.lsn {
-            return Ok(head_rows.get(&key).map(|(_, row)| row.clone()));
+            return Ok(head_row.cloned());
         }
+        let head = head_row.map(|row| (self.snapshot.lsn, row));
         if let (database, Catalog::Class) = id
-            && let Some(row) = self.lock_relations().find_row(database, key, snapshot.lsn)
+            && let Some(row) = self
+                .lock_relations()
+                .find_row(database, key, snapshot.lsn, head)
         {
             return Ok(Some(row));
         }
         // Boxed, because each commit in flight has room for several lookups.
-        Box::pin(self.read_past_row(snapshot, id, key)).await
+        Box::pin(self.read_past_row(snapshot, id, key, &head_rows)).await
     }
 
     async fn read_past_row(
@@ -171,12 +175,18 @@ impl<'a> HeadCatalogs<'a> {
         snapshot: &Snapshot,
         id: CatalogId,
         key: RowKey,
+        head_rows: &Rows,
     ) -> Result<Option<Arc<CatalogRow>>> {
         let Some(file) = self.find_file(snapshot, id).await? else {
             return Ok(None);
         };
+        let find_head_block = |key: &RowKey| head_rows.get(key).map(|(block, _)| *block);
         let read_hinted_row = async |hint_count_max| {
-            let blocks = self.list_hints(id, key, snapshot.lsn);
+            let mut blocks = self.list_hints(id, key, snapshot.lsn);
+            if let Some(head_block) = find_head_block(&key) {
+                blocks.retain(|block| *block != head_block);
+                blocks.push(head_block);
+            }
             for block in blocks.into_iter().take(hint_count_max) {
                 let load = async { self.read_visible_rows(snapshot, id, file, &[block]).await };
                 let rows = snapshot.blocks.get_or_load((id, block), load).await?;
@@ -198,7 +208,11 @@ impl<'a> HeadCatalogs<'a> {
                 return Ok(Some(row));
             }
             // Each commit has a snapshot, and all may need a scan, so the rows are not kept.
-            let scan = self.scan_file(snapshot, id, (file, block_count), drop);
+            let scan = self.scan_file(snapshot, id, (file, block_count), |rows| {
+                let blocks = rows.into_iter().map(|(key, (block, _))| (key, block));
+                let moved = blocks.filter(|(key, block)| find_head_block(key) != Some(*block));
+                self.add_hints(id, moved, snapshot.lsn);
+            });
             snapshot.hinted_catalogs.get_or_load(id, scan).await?;
         }
         read_hinted_row(usize::MAX).await
@@ -332,16 +346,10 @@ impl<'a> HeadCatalogs<'a> {
         let block_count = self.index.reader.read_block_count(file, lsn).await?;
         self.scan_file(snapshot, id, (file, block_count), |part| rows.extend(part))
             .await?;
-        if id.1 == Catalog::Class {
-            let mut relations = self.lock_relations();
-            for (key, (_, row)) in &rows {
-                relations.add_row(id.0, *key, lsn, row);
-            }
-        }
         Ok(rows)
     }
 
-    /// Adds a hint for each visible row, and passes the rows to `take_rows` in parts.
+    /// Passes the visible rows to `take_rows` in parts.
     async fn scan_file(
         &self,
         snapshot: &Snapshot,
@@ -351,10 +359,7 @@ impl<'a> HeadCatalogs<'a> {
     ) -> Result<()> {
         for first in (0..block_count).step_by(PAGES_PER_READ as usize) {
             let blocks: Vec<u32> = (first..block_count.min(first + PAGES_PER_READ)).collect();
-            let rows = self.read_visible_rows(snapshot, id, file, &blocks).await?;
-            let blocks = rows.iter().map(|(key, (block, _))| (*key, *block));
-            self.add_hints(id, blocks, snapshot.lsn);
-            take_rows(rows);
+            take_rows(self.read_visible_rows(snapshot, id, file, &blocks).await?);
         }
         Ok(())
     }

@@ -21,6 +21,8 @@ use types::{Lsn, Timestamp};
 
 const SECONDS_PER_READ: usize = 512;
 const COMMITS_IN_FLIGHT: usize = 1024;
+/// A commit that is being described holds its catalog rows and their pages, about 500 bytes a row.
+const CATALOG_ROWS_IN_FLIGHT: usize = 32 * COMMITS_IN_FLIGHT;
 /// Bounds the work of one request whose filter selects few events.
 const COMMIT_COUNT_MAX: usize = 20_000;
 /// Bound the summaries after the filter's period that are read to prove rows of the head unchanged.
@@ -36,6 +38,16 @@ pub(super) fn truncate_page(page: &mut EventPage, event_count_max: usize) {
         page.next_until = Some(events[index].commit_time);
         events.truncate(index);
     }
+}
+
+/// Returns how many commits are described together, given the catalog rows of each. It is at least one.
+fn count_commits_in_flight(row_counts: impl Iterator<Item = usize>) -> usize {
+    let mut total_count = 0;
+    let fitting = row_counts.take_while(|row_count| {
+        total_count += row_count;
+        total_count <= CATALOG_ROWS_IN_FLIGHT
+    });
+    fitting.count().max(1)
 }
 
 impl BranchReader {
@@ -118,8 +130,10 @@ impl BranchReader {
             summaries.sort_by_key(|summary| Reverse((summary.time, summary.end_lsn)));
             let mut unread = &summaries[..];
             while !unread.is_empty() {
+                let row_counts = unread.iter().map(|summary| summary.catalog_rows.len());
+                let length = count_commits_in_flight(row_counts.take(group_length));
                 let summaries;
-                (summaries, unread) = unread.split_at(group_length.min(unread.len()));
+                (summaries, unread) = unread.split_at(length);
                 group_length = COMMITS_IN_FLIGHT.min(4 * group_length);
                 let loads: Vec<_> = summaries
                     .iter()
@@ -181,5 +195,18 @@ impl BranchReader {
     ) -> Result<Vec<CommitSummary>> {
         let keys = Vec::from_iter(seconds.iter().map(|second| SUMMARIES.build_key(*second)));
         CommitSummary::decode_all(&self.read_values(&keys, lsn).await?.concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commits_in_flight_are_limited_by_their_catalog_rows() {
+        for (row_count, expected_count) in [(0, 80), (30, 80), (6000, 5), (40_000, 1)] {
+            let row_counts = std::iter::repeat_n(row_count, 80);
+            assert_eq!(count_commits_in_flight(row_counts), expected_count);
+        }
     }
 }

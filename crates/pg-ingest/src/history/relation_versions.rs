@@ -20,6 +20,11 @@ pub(super) struct RelationVersions {
     changes: BTreeSet<(u32, Lsn)>,
 }
 
+/// Returns whether each change of `row` has a summary.
+fn is_tracked(row: &CatalogRow) -> bool {
+    row.get_oid() >= FIRST_USER_OID && !row.is_temporary()
+}
+
 impl RelationVersions {
     pub fn add_summaries(&mut self, summaries: &[CommitSummary]) {
         for summary in summaries {
@@ -45,17 +50,25 @@ impl RelationVersions {
 
     /// `row` must be the committed version at `lsn`.
     pub fn add_row(&mut self, database: u32, key: RowKey, lsn: Lsn, row: &Arc<CatalogRow>) {
-        if row.get_oid() >= FIRST_USER_OID && !row.is_temporary() {
+        if is_tracked(row) {
             self.rows.insert((database, key, lsn), row.clone());
         }
     }
 
-    /// Returns the row at `lsn`, if it is known. Its statistics may be newer.
-    pub fn find_row(&self, database: u32, key: RowKey, lsn: Lsn) -> Option<Arc<CatalogRow>> {
+    /// Returns the row at `lsn`, if it is known. Its statistics may be newer. `head` is the position
+    /// of the branch's head and the row there, if it has one.
+    pub fn find_row(
+        &self,
+        database: u32,
+        key: RowKey,
+        lsn: Lsn,
+        head: Option<(Lsn, &Arc<CatalogRow>)>,
+    ) -> Option<Arc<CatalogRow>> {
         let mut later_rows = self
             .rows
             .range((database, key, lsn)..=(database, key, Lsn::MAX));
-        let (&(.., known_lsn), row) = later_rows.next()?;
+        let later_row = later_rows.next().map(|(&(.., lsn), row)| (lsn, row));
+        let (known_lsn, row) = later_row.or(head.filter(|(_, row)| is_tracked(row)))?;
         let is_unchanged = |oid| {
             self.changes
                 .range((oid, lsn)..(oid, known_lsn))
