@@ -10,6 +10,6 @@
 
 **Rejected.** The copy's modification time, which a local disk and the backup do not share with the rewind.
 
-**Cost.** Under a hold, and after a reingest before format version 4, only a copy of the current assignment is used.
+**Cost.** [During a reingest](manifest-of-held-tenant-not-repaired.md), and after a reingest before format version 4, only a copy of the current assignment is used.
 
 **Test.** `scrubber_repairs_the_manifest_of_an_idle_branch_of_a_reingested_tenant`, which was an expected failure.

@@ -6,7 +6,10 @@
 use crate::{BranchState, Refusal, TenantRecord};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use types::PageShard;
+use types::{FormatVersion, PageShard};
+
+/// The value of `rewound_assignment` from the start of a rewind until it is recorded.
+const ALL_ASSIGNMENTS: u32 = u32::MAX;
 
 /// Who releases a hold. A stronger one replaces a weaker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,7 +32,27 @@ impl TenantRecord {
             .is_some()
         {
             self.raise_assignments();
+            if self.rewound_assignment == Some(ALL_ASSIGNMENTS) {
+                self.mark_rewound_assignment();
+            }
         }
+    }
+
+    /// Precedes the first request of a rewind, under a hold. Needs format version 4.
+    pub fn begin_rewind(&mut self) {
+        self.rewound_assignment = Some(ALL_ASSIGNMENTS);
+    }
+
+    /// Returns the last assignment whose manifests may precede a rewind, or `None` if none has begun.
+    pub fn find_rewound_assignment(&self, format_version: FormatVersion) -> Option<u32> {
+        // Without `begin_rewind`, an operator's hold hides that of a reingest.
+        let may_be_rewinding = (self.cleanup_hold).is_some_and(|hold| {
+            hold == CleanupHold::Reingest || format_version < FormatVersion::V4
+        });
+        if may_be_rewinding {
+            return Some(ALL_ASSIGNMENTS);
+        }
+        (self.rewound_assignment).or((self.reingest_count > 0).then_some(ALL_ASSIGNMENTS))
     }
 
     /// Records that the owners of `rewound_shards` have rewound their layers, and revokes every
@@ -51,7 +74,7 @@ impl TenantRecord {
         Ok(())
     }
 
-    /// Follows `record_rewind`. Gives all shards one assignment, which tells later manifests from earlier ones.
+    /// Follows a rise of the assignments. Gives all shards one assignment, which tells later manifests from earlier ones.
     pub fn mark_rewound_assignment(&mut self) {
         let assignments = self.page_shards.iter().map(|it| it.assignment_generation);
         let assignment = assignments.max().unwrap_or_default();

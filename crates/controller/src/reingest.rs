@@ -206,8 +206,15 @@ async fn rewind_layers(
 ) -> Result<Rewind> {
     let mut secured_count = tenant.reingest_count;
     for _ in 0..ATTEMPT_COUNT_MAX {
-        let held = hold_cleanup(controller, &tenant).await?;
-        let held = assignments::fail_over_or_wait(controller, held, None).await?;
+        let marks_rewind = controller.node.format.supports(FormatVersion::V4);
+        let hold = controller.update_tenant(&tenant, move |record| {
+            record.hold_cleanup(CleanupHold::Reingest);
+            if marks_rewind {
+                record.begin_rewind();
+            }
+            Ok(())
+        });
+        let held = assignments::fail_over_or_wait(controller, hold.await?, None).await?;
         // Another reingest has rewound, and deletes the copies when it ends.
         if held.reingest_count != secured_count {
             secure_logs(controller, &held).await?;

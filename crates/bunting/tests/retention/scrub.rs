@@ -207,13 +207,9 @@ async fn scrubber_repairs_the_manifest_of_an_idle_branch_of_a_reingested_tenant(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a held tenant's manifest is not repaired")]
 async fn scrubber_repairs_the_manifest_of_an_idle_branch_of_a_held_tenant() {
     let problems = scrub_idle_manifest(false, &["hold", "release", "hold"]).await;
-    assert!(
-        problems.is_empty(),
-        "known issue: a held tenant's manifest is not repaired"
-    );
+    assert!(problems.is_empty(), "{problems:?}");
 }
 
 /// Damages the manifest after the tenant commands `actions`, and returns the problems of the next pass.

@@ -2,6 +2,7 @@
 
 mod fixture;
 mod format_versions;
+mod holds;
 mod passwords;
 mod records;
 mod recovery;

@@ -254,13 +254,14 @@ impl BranchScrub<'_> {
         };
         let branch = tenant.get_branch(self.branch.id)?;
         let (spec, horizon_lsn) = (tenant.build_branch_spec(branch), branch.horizon.cut.lsn);
+        let format_version = controller.node.format.get_version();
+        let rewound_assignment = tenant.find_rewound_assignment(format_version);
         let request = ScrubLayers {
             spec,
             shard,
             horizon_lsn,
-            is_never_rewound: tenant.reingest_count == 0 && tenant.cleanup_hold.is_none(),
-            rewound_assignment: (tenant.rewound_assignment)
-                .filter(|_| tenant.cleanup_hold.is_none()),
+            is_never_rewound: rewound_assignment.is_none(),
+            rewound_assignment,
             cursor,
             byte_count,
         };
