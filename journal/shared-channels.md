@@ -100,6 +100,8 @@ All six runs with 384 clients failed, because the tenant had the default of 256 
 
 - The ratio of 64 shards to one has a median of 0.83, against a target of 0.9, and was not measured on a quiet machine.
 - On one machine, 384 clients reach 0.50; 0.48; 0.43 of the rate of 96. The cache has 64 MB and the shared buffers 16 MiB there. This was not profiled.
+  On [the cluster of 64 shards](../docs/performance/dense.md#many-shards), compare `--clients 96` with
+  `bunting bench dense --running --query nested-loop,child-join --size 4GB --cache-percent 1.6 --phase commits --warm-up 8s --duration 15s --restores 0 --clients 384`.
 - Spec renewals and status polls were not changed. By calculation they are under 200 calls a second with 64 shards.
 - A plan's prefetch still uses the host's calls, on connections that are mostly idle.
 - With 96 clients the rate is bound by latency: 3.5 waits for pages in series, and the quorum.

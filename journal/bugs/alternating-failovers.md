@@ -15,3 +15,4 @@ refuse the request, which counts as no response.
 
 **Test.** `compute_stays_on_one_host_while_each_controller_reaches_another`. Its first form compared the hosts that the controllers named, and
 failed with the fix too: each answered from a cached record, with no move at all. It now compares writer generations.
+`proxy_serves_clients_while_no_host_is_reachable_for_both_controllers` shows the cost, and is expected to fail.

@@ -10,8 +10,7 @@
 
 After the first fix, eight computes moved 0 to 3 times, and each committed 45 transactions of 2 s in 30 s (one run).
 
-**Still open.** If no host is reachable for both controllers, the moves continue. A refusal to move would also keep the branch on a host that
-has really failed since. `compute_stays_on_one_host_while_each_controller_reaches_another` is expected to fail.
+[A later fix](alternating-failovers.md) ends the moves if no host is reachable for both controllers.
 
 **Cost.** A failover can take 3 s longer just after two of the branch's log nodes and a controller were silent. Pings have one more optional field.
 

@@ -37,3 +37,7 @@ The stall of 15 s did not recur in either run: the slowest 5 s around the split 
 unevenly, so only the counts compare.
 
 **Tests.** `new_shards_do_not_replay_the_log_from_before_the_split` and `split_succeeds_while_no_layer_can_be_uploaded`.
+
+**Still open.** After a failed flush each new shard replays the unflushed log, and so does the new owner after a takeover.
+`new_shards_replay_no_log_after_a_failed_flush` and `new_owner_replays_no_log_after_a_takeover` count those bytes, and are expected to fail.
+No benchmark times either on many shards, or the split of a tenant with hundreds of generations of branches.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rpc::controller::BranchSelector;
-use test_cluster::{TestCluster, wait_until};
+use test_cluster::{TestCluster, try_connect, wait_until};
 
 use crate::internal_api::get_spec;
 use crate::partial_failures::cut_off_node;
@@ -48,6 +48,27 @@ async fn compute_settles_on_the_host_that_both_controllers_reach() {
         resolve_host(&cluster, "controller-2").await == host && !hosts[..2].contains(&host)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the proxy cannot reach the compute's host")]
+async fn proxy_serves_clients_while_no_host_is_reachable_for_both_controllers() {
+    let builder = configure_cluster("--compute-hosts 2 --controllers 2");
+    let cluster = builder.start().await;
+    let main = cluster.create_tenant("shop").await;
+    cut_off_node(&cluster, "controller-1", &["compute-1"]).await;
+    cut_off_node(&cluster, "controller-2", &["compute-2"]).await;
+    // The compute changes its host a few times before it stays, and a client can get through meanwhile.
+    for _ in 0..10 {
+        resolve_host(&cluster, "controller-1").await;
+        let host = resolve_host(&cluster, "controller-2").await;
+        cut_off_node(&cluster, "proxy-1", &[&host]).await;
+        let connection = tokio::time::timeout(Duration::from_secs(10), try_connect(&main.url));
+        assert!(
+            matches!(connection.await, Ok(Ok(_))),
+            "known issue: the proxy cannot reach the compute's host"
+        );
+    }
 }
 
 /// The host never becomes reachable, so the time until the move is the time that it had.

@@ -76,10 +76,11 @@ const ROW_COUNT: u32 = 8000;
 /// A lower bound on the log of `create_table` with `ROW_COUNT` rows. It fits in one memtable.
 const TABLE_LOG_BYTES: f64 = ROW_COUNT as f64 * 960.0;
 const UNFLUSHED_WARNING: &str = "splitting shards with unflushed log";
+const INGEST_METRIC: &str = "bunting_page_ingested_bytes_total";
+const LAYER_OUTAGE: [&str; 3] = ["--outage", "--method=PUT", "--prefix=layers/"];
 
 async fn read_ingested_bytes(cluster: &TestCluster) -> f64 {
-    let metric = "bunting_page_ingested_bytes_total";
-    cluster.read_metric("page-1", metric).await
+    cluster.read_metric("page-1", INGEST_METRIC).await
 }
 
 /// Returns once the page node has the table in a memtable.
@@ -96,6 +97,10 @@ async fn create_unflushed_table(cluster: &TestCluster) -> Branch {
 /// Splits the tenant of `main`, and reads its table through the new shards.
 async fn split_and_read(cluster: &TestCluster, main: &Branch) {
     (cluster.run_command(&["tenant", "split", "shop", "--shards=4"])).await;
+    read_copy(cluster, main).await;
+}
+
+async fn read_copy(cluster: &TestCluster, main: &Branch) {
     let copy = cluster.create_branch(main, "copy").await;
     let client = copy.wait_for_connection().await;
     let row_count = query_i64(&client, "SELECT count(payload) FROM items").await;
@@ -124,6 +129,35 @@ async fn new_shards_do_not_replay_the_log_from_before_the_split() {
 async fn split_succeeds_while_no_layer_can_be_uploaded() {
     let cluster = TestCluster::start().await;
     let main = create_unflushed_table(&cluster).await;
-    (cluster.inject_faults(&["--outage", "--method=PUT", "--prefix=layers/"])).await;
+    cluster.inject_faults(&LAYER_OUTAGE).await;
     split_and_read(&cluster, &main).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: new shards replay the unflushed log")]
+async fn new_shards_replay_no_log_after_a_failed_flush() {
+    let cluster = TestCluster::start().await;
+    cluster.inject_faults(&LAYER_OUTAGE).await;
+    let main = create_unflushed_table(&cluster).await;
+    let earlier_bytes = read_ingested_bytes(&cluster).await;
+    split_and_read(&cluster, &main).await;
+    assert!(
+        read_ingested_bytes(&cluster).await - earlier_bytes < TABLE_LOG_BYTES,
+        "known issue: new shards replay the unflushed log"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a new owner replays the unflushed log")]
+async fn new_owner_replays_no_log_after_a_takeover() {
+    let cluster = TestCluster::start().await;
+    cluster.inject_faults(&LAYER_OUTAGE).await;
+    let main = create_unflushed_table(&cluster).await;
+    cluster.kill_node("page-1");
+    let name = cluster.add_node("page-node").await;
+    read_copy(&cluster, &main).await;
+    assert!(
+        cluster.read_metric(&name, INGEST_METRIC).await < TABLE_LOG_BYTES,
+        "known issue: a new owner replays the unflushed log"
+    );
 }
