@@ -80,6 +80,25 @@ async fn manifest_is_restored_only_from_a_copy_that_reaches_the_horizon() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the manifest from before a split is not restored")]
+async fn new_shard_restores_the_manifest_from_before_its_split() {
+    let (bucket, _) = create_history().await;
+    let node = bucket.start_node(1, create_small_options());
+    node.open_root().get_checkpoint().await.unwrap();
+    damage_manifest(&bucket).await;
+    let half = BranchOptions {
+        shard: ShardId { index: 0, count: 2 },
+        assignment_generation: 2,
+        ..describe_root(&node)
+    };
+    let restore = node.store.restore_manifest(half, START_LSN, None);
+    assert!(
+        restore.await.unwrap(),
+        "known issue: the manifest from before a split is not restored"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn local_copy_outlasts_an_open_that_finds_no_manifest() {
     let (bucket, log) = create_history().await;
     let node = bucket.start_node(1, create_small_options());
