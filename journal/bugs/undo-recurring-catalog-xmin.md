@@ -12,8 +12,6 @@
 
 **Cost.** Nothing before the first wraparound. Afterwards one snapshot query where a table was rewritten since the commits or gets a partition back, and a scan of the change index if the bits have recurred. Not measured.
 
-**Not fixed.** A table or a large object is identified by its OID and an `xmin`, so both must recur for one object. Only the log can exclude that for a table whose bits have recurred.
-At 15,000 commits a second that is 30% of the tables after a day (computed), and each of their undos would scan the change index from the commits to the head, which a plain undo never does.
-That fix is left to try. Comparing `ctid` too only makes the collision rarer, and refuses after a `VACUUM FULL` of the catalog. `diff --sql` also still compares a column's `xmin` with that of its table, if only one branch created that.
+**Objects with the OID and the `xmin` of a dropped one** have [a fix of their own](undo-recurring-oid-and-xmin.md).
 
-**Tests.** `counters::a_reused_id_hides_no_catalog_change`, whose case `table-oid-and-xid` is an expected failure, and `diff::a_script_is_refused_after_a_conversion_with_the_xmin_of_its_column`.
+**Tests.** `counters::a_reused_id_hides_no_catalog_change` and `diff::a_script_is_refused_after_a_conversion_with_the_xmin_of_its_column`.

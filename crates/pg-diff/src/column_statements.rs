@@ -22,8 +22,12 @@ const DEFAULT_SETTINGS: [(&str, &str); 6] = [
 /// Marks a string constant that the log lacks. Unlike the log's own `'?'`, it is a syntax error.
 pub(crate) const MISSING_CONSTANT: &str = "{constant}";
 
-/// The commits of one branch that changed the catalogs of the compared database. Empty if that history has expired.
-pub(crate) struct CatalogCommits(Vec<Commit>);
+/// The commits of one branch that changed the catalogs of the compared database.
+pub(crate) struct CatalogCommits {
+    commits: Vec<Commit>,
+    /// If false, that history has expired, and `commits` is empty.
+    is_known: bool,
+}
 
 impl CatalogCommits {
     pub async fn load(branches: &impl Branches, side: Side, session: &Session) -> Result<Self> {
@@ -34,9 +38,21 @@ impl CatalogCommits {
             database,
             file_number: 0,
         };
-        let mut commits = branches.list_diverged_commits(side, file).await?;
+        let commits = branches.list_diverged_commits(side, file).await?;
+        let (is_known, mut commits) = (commits.is_some(), commits.unwrap_or_default());
         commits.retain(|commit| commit.database == database && commit.has_catalog_changes);
-        Ok(Self(commits))
+        Ok(Self { commits, is_known })
+    }
+
+    /// Whether a transaction with the 32 bits of `version` may have created a relation with the OID `oid`.
+    /// PostgreSQL numbers a relation's first file with its OID.
+    pub fn may_have_created(&self, oid: u32, has_file: bool, version: &str) -> bool {
+        let creates_relation = |commit: &Commit| {
+            let mut files = commit.created_relations.iter();
+            commit.iter_xids().any(|xid| xid.to_string() == version)
+                && (!has_file || files.any(|it| it.file_number == oid))
+        };
+        !self.is_known || self.commits.iter().any(creates_relation)
     }
 
     /// Returns the statements that converted one of `columns`, which are table OIDs and column numbers.
@@ -47,7 +63,7 @@ impl CatalogCommits {
         columns: &HashSet<(u32, i16)>,
         versions: &[&str],
     ) -> Option<Vec<&Statement>> {
-        let xids = self.0.iter().flat_map(Commit::iter_xids);
+        let xids = self.commits.iter().flat_map(Commit::iter_xids);
         let xids = HashSet::<String>::from_iter(xids.map(|xid| xid.to_string()));
         let is_recorded = |it: &Commit| {
             it.provenance
@@ -60,7 +76,7 @@ impl CatalogCommits {
                     && columns.contains(&(it.table_oid, it.number))
             })
         };
-        (versions.iter().all(|it| xids.contains(*it)) && self.0.iter().all(is_recorded))
+        (versions.iter().all(|it| xids.contains(*it)) && self.commits.iter().all(is_recorded))
             .then(|| self.iter_statements().filter(converts_column).collect())
     }
 
@@ -89,7 +105,7 @@ impl CatalogCommits {
     }
 
     fn iter_statements(&self) -> impl Iterator<Item = &Statement> {
-        let records = self.0.iter().flat_map(|commit| &commit.provenance);
+        let records = self.commits.iter().flat_map(|commit| &commit.provenance);
         records.flat_map(|it| &it.effects.statements)
     }
 }

@@ -5,18 +5,16 @@
 //! conversions the log shows to be the same in both branches.
 
 use crate::column_statements::{CatalogCommits, MISSING_CONSTANT, are_same_statements};
-use crate::table::{ColumnPair, Table, count_shared_columns};
+use crate::recurring_xids::Wraparound;
+use crate::table::{ColumnPair, Side, Table, count_shared_columns};
 use crate::{Branches, Comparison};
-use pg_session::Session;
 use serde::Deserialize;
 use std::collections::{HashMap, HashSet};
 use types::provenance::Statement;
-use undo_executor::older_versions::list_recurring_versions;
 use undo_facts::catalog::list_columns;
 use undo_plan::Result;
 use undo_plan::catalog::Column;
 use undo_plan::refusals::refuse_request;
-use undo_plan::transaction_ids::XIDS_PER_EPOCH;
 
 /// No statement updates the row of the system column `ctid`, so it shows the table's creation.
 const LIST_RELATIONS: &str = "
@@ -55,6 +53,12 @@ struct Relation {
     columns: HashMap<String, (i16, String)>,
 }
 
+impl Relation {
+    fn get_identity(&self) -> (u32, &str) {
+        (self.oid, &self.first_version)
+    }
+}
+
 #[derive(Deserialize)]
 struct TypePart {
     column_number: i16,
@@ -66,38 +70,48 @@ struct TypePart {
 struct TableVersions {
     current: Vec<Relation>,
     inherited: Vec<Relation>,
+    /// As in `Wraparound`.
+    has_repeated_xids: bool,
 }
 
 impl TableVersions {
-    async fn load(session: &Session, ancestor: Option<&Session>, table: &Table) -> Result<Self> {
-        let oids = table.list_oids();
-        let current = session.query_records(LIST_RELATIONS, &[&oids]).await?;
-        let inherited = match ancestor {
+    async fn load(
+        comparison: &Comparison<impl Branches>,
+        side: Side,
+        table: &Table,
+    ) -> Result<Self> {
+        let (session, oids) = (comparison.get_session(side), table.list_oids());
+        let current: Vec<Relation> = session.query_records(LIST_RELATIONS, &[&oids]).await?;
+        let mut inherited: Vec<Relation> = match comparison.get_ancestor_session().await? {
             Some(ancestor) => ancestor.query_records(LIST_RELATIONS, &[&oids]).await?,
             None => Vec::new(),
         };
-        Ok(Self { current, inherited })
-    }
-
-    /// Once the IDs have wrapped around, a column's later version may have the `xmin` of the inherited one. This removes
-    /// each inherited version for which that is possible, so that the column counts as changed.
-    async fn remove_recurring_versions(
-        &mut self,
-        session: &Session,
-        ancestor: &Session,
-    ) -> Result<()> {
-        let query = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8";
-        let bound = session.query_values::<i64>(query, &[]).await?[0] as u64;
-        if bound < XIDS_PER_EPOCH {
-            return Ok(());
+        let identities = HashSet::<_>::from_iter(current.iter().map(Relation::get_identity));
+        inherited.retain(|it| identities.contains(&it.get_identity()));
+        let columns = inherited.iter().flat_map(|it| it.columns.values());
+        let first_versions = inherited.iter().map(|it| &it.first_version);
+        let versions = Vec::from_iter(columns.map(|it| &it.1).chain(first_versions));
+        let wraparound = Wraparound::load(comparison, side, &versions).await?;
+        let recurring = &wraparound.recurring_versions;
+        if inherited
+            .iter()
+            .any(|it| recurring.contains(&it.first_version))
+        {
+            let commits = &comparison.get_catalog_commits().await?[side as usize];
+            inherited.retain(|it| {
+                !recurring.contains(&it.first_version)
+                    || !commits.may_have_created(it.oid, it.filenode != 0, &it.first_version)
+            });
         }
-        let columns = self.inherited.iter().flat_map(|it| it.columns.values());
-        let versions = Vec::from_iter(columns.map(|it| &it.1));
-        let recurring = list_recurring_versions(ancestor, &versions, bound).await?;
-        for relation in &mut self.inherited {
+        // A column's later version may have the `xmin` of the inherited one, so that column counts as changed.
+        for relation in &mut inherited {
             relation.columns.retain(|_, it| !recurring.contains(&it.1));
         }
-        Ok(())
+        Ok(Self {
+            current,
+            inherited,
+            has_repeated_xids: wraparound.has_repeated_xids,
+        })
     }
 
     /// A conversion both rewrites a table and updates the column's row of `pg_attribute`.
@@ -119,7 +133,7 @@ impl TableVersions {
                 ),
                 None => (
                     relation.filenode == relation.oid,
-                    version.1 == relation.first_version,
+                    version.1 == relation.first_version && !self.has_repeated_xids,
                 ),
             };
             match relation.filenode {
@@ -213,17 +227,8 @@ pub(crate) async fn check_shared_columns(
     if comparison.request.without_conversion {
         return Ok(());
     }
-    let ancestor = comparison.get_ancestor_session().await?;
-    let mut old_versions = TableVersions::load(old, ancestor, old_table).await?;
-    let mut new_versions = TableVersions::load(new, ancestor, new_table).await?;
-    if let Some(ancestor) = ancestor {
-        old_versions
-            .remove_recurring_versions(old, ancestor)
-            .await?;
-        new_versions
-            .remove_recurring_versions(new, ancestor)
-            .await?;
-    }
+    let old_versions = TableVersions::load(comparison, Side::Old, old_table).await?;
+    let new_versions = TableVersions::load(comparison, Side::New, new_table).await?;
     for (old_column, new_column) in pairs {
         if old_versions.may_have_converted(old_column)
             || new_versions.may_have_converted(new_column)
@@ -313,20 +318,20 @@ pub(crate) async fn check_same_relations(
     }
     let Comparison { old, new, .. } = comparison;
     let ancestor = comparison.get_ancestor_session().await?;
-    let old_versions = TableVersions::load(old, ancestor, old_table).await?;
-    let new_versions = TableVersions::load(new, None, new_table).await?;
+    let old_versions = TableVersions::load(comparison, Side::Old, old_table).await?;
+    let new_versions = TableVersions::load(comparison, Side::New, new_table).await?;
     // Relations that were created after the branches diverged can have equal OIDs by chance.
-    let shared_relations = match ancestor {
-        Some(_) => old_versions.inherited,
-        None => old_versions.current,
-    };
-    let shared_relations = HashSet::<_>::from_iter(
-        shared_relations
-            .iter()
-            .map(|it| (it.oid, &it.first_version)),
-    );
+    let [old_identities, new_identities] = [&old_versions, &new_versions].map(|versions| {
+        let relations = match ancestor {
+            Some(_) => &versions.inherited,
+            None => &versions.current,
+        };
+        HashSet::<_>::from_iter(relations.iter().map(Relation::get_identity))
+    });
     let is_replaced = |it: &&Relation| {
-        new_oids.contains(&it.oid) && !shared_relations.contains(&(it.oid, &it.first_version))
+        let identity = it.get_identity();
+        new_oids.contains(&it.oid)
+            && !(old_identities.contains(&identity) && new_identities.contains(&identity))
     };
     let Some(replaced) = new_versions.current.iter().find(is_replaced) else {
         return Ok(());

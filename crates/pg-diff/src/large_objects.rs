@@ -1,5 +1,6 @@
 //! Reads the large objects that a script's values refer to, and that the new branch lacks.
 
+use crate::recurring_xids::Wraparound;
 use crate::table::Side;
 use crate::{Branches, Comparison};
 use pg_session::Session;
@@ -7,7 +8,7 @@ use pg_session::spool::{Spool, spool_query};
 use serde::Deserialize;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use types::changes::RowVersion;
+use types::changes::{Commit, RowVersion};
 use types::names::TRUSTED_STATEMENT_PREFIX;
 use undo_facts::large_objects::LargeObjects;
 use undo_plan::Result;
@@ -54,6 +55,43 @@ FROM pg_largeobject_metadata m, pg_database d WHERE m.oid = ANY ($1) AND datname
     session.query_records(query, &[&oids]).await
 }
 
+/// Leaves in `rows` those for which the value in `xmins` can only belong to one transaction of `side`.
+async fn remove_ambiguous_rows(
+    comparison: &Comparison<impl Branches>,
+    side: Side,
+    rows: &mut Vec<InheritedRow>,
+    xmins: &HashMap<u32, String>,
+) -> Result<()> {
+    let Some(file) = rows.first().map(|row| row.version.0) else {
+        return Ok(());
+    };
+    let versions = Vec::from_iter(rows.iter().map(|row| &row.xmin));
+    let wraparound = Wraparound::load(comparison, side, &versions).await?;
+    let mut recurring = wraparound.recurring_versions;
+    if !recurring.is_empty()
+        && let Some(commits) = comparison
+            .branches
+            .list_diverged_commits(side, file)
+            .await?
+        && commits
+            .iter()
+            .all(|it| !it.dropped_relations.contains(&file))
+    {
+        let writers = commits.iter().filter(|it| !it.changes.is_empty());
+        let xids = writers.flat_map(Commit::iter_xids);
+        let xids = HashSet::<_>::from_iter(xids.map(|xid| xid.to_string()));
+        recurring.retain(|xmin| xids.contains(xmin));
+    }
+    rows.retain(|row| {
+        if xmins.get(&row.oid) == Some(&row.xmin) {
+            !recurring.contains(&row.xmin)
+        } else {
+            !wraparound.has_repeated_xids
+        }
+    });
+    Ok(())
+}
+
 /// Returns the objects whose current row in `side`, which has the value in `xmins`, continues one of `rows`.
 /// A grant or a new owner updates the row, whereas `lo_unlink` deletes it. `VACUUM FULL` moves it to another file.
 async fn list_originals(
@@ -68,6 +106,7 @@ async fn list_originals(
             return Ok(originals);
         };
         let commits = branches.list_diverged_commits(side, file).await?;
+        let commits = commits.unwrap_or_default();
         // The transaction of a `CLUSTER` may have replaced an object before `rows` were read.
         if commits
             .iter()
@@ -135,6 +174,8 @@ async fn list_missing_objects(
         Some(ancestor) => read_inherited_rows(ancestor, &unproven).await?,
         None => Vec::new(),
     };
+    remove_ambiguous_rows(comparison, Side::Old, &mut rows, &old_xmins).await?;
+    remove_ambiguous_rows(comparison, Side::New, &mut rows, &new_xmins).await?;
     let is_unchanged = |row: &&InheritedRow| {
         [&old_xmins, &new_xmins]
             .iter()

@@ -11,6 +11,7 @@ mod filters;
 mod large_objects;
 mod lossy_text;
 mod merge;
+mod recurring_xids;
 mod renamed_objects;
 mod routing;
 mod rows;
@@ -50,13 +51,13 @@ pub trait Branches: Send + Sync {
         file: RelationId,
     ) -> impl Future<Output = Result<Vec<Range<u32>>>> + Send;
     /// Returns the commits of one branch that wrote `file` or changed catalogs since the two diverged.
-    /// The list is empty if a part of that history is unknown.
+    /// Returns `None` if a part of that history is unknown.
     fn list_diverged_commits(
         &self,
         _side: Side,
         _file: RelationId,
-    ) -> impl Future<Output = Result<Vec<Commit>>> + Send {
-        async { Ok(Vec::new()) }
+    ) -> impl Future<Output = Result<Option<Vec<Commit>>>> + Send {
+        async { Ok(None) }
     }
     /// Opens the database as it was at the end `lsn` of one of those commits.
     fn open_past_session(
@@ -170,6 +171,13 @@ impl<B: Branches> Comparison<B> {
             }
         }
         Ok(comparison)
+    }
+
+    fn get_session(&self, side: Side) -> &Session {
+        match side {
+            Side::Old => &self.old,
+            Side::New => &self.new,
+        }
     }
 
     /// Opens the session at the first call.

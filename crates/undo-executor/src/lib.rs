@@ -17,7 +17,7 @@ mod later_columns;
 mod later_parents;
 mod ledger;
 mod older_children;
-pub mod older_versions;
+mod older_versions;
 mod privileges;
 mod recreated_columns;
 mod recreated_objects;
@@ -491,7 +491,10 @@ impl Executor<'_> {
                 "nothing was changed, because too many transactions have run since the undo read the log; repeat the command",
             );
             transaction
-                .refuse_rows(&select_expiry(&targets, next_xid), error)
+                .refuse_rows(
+                    &select_expiry(&targets, next_xid, self.facts.expiry_xid),
+                    error,
+                )
                 .await?;
         }
         Ok(result)

@@ -11,6 +11,7 @@ use std::collections::HashSet;
 use types::Lsn;
 use types::changes::Commit;
 use undo_facts::lineage::{CommitPages, remove_written_positions};
+use undo_facts::recurring_xids::{LIST_OLDER_XIDS, list_recurring_versions};
 use undo_facts::sessions::{Snapshots, open_session};
 use undo_plan::Result;
 use undo_plan::changes::{STEP_SHIFT, StepHistory};
@@ -21,15 +22,6 @@ use undo_plan::transaction_ids::{SCRIPT_XID_COUNT_MAX, XIDS_PER_EPOCH};
 
 /// No query shows the IDs of the running subtransactions. An undo has far fewer.
 const SUBTRANSACTION_COUNT_MAX: u64 = 1 << 20;
-
-/// Those of the 32-bit IDs $1 that belong to no transaction below $2 which committed after a snapshot compute started.
-/// That compute assigns the later IDs again. A transaction whose status is no longer stored has ended.
-const LIST_OLDER_XIDS: &str = "
-SELECT xid FROM unnest($1::int8[]) xid, CAST(string_to_array((pg_control_checkpoint()).next_xid, ':') AS int8[]) parts,
-  int8or(parts[1] << 32, parts[2]) next_xid, int8and(xid - next_xid, 4294967295) distance,
-  int8mi(next_xid + distance, 4294967296) earlier_xid
-WHERE CASE WHEN next_xid + distance < $2 OR earlier_xid < 0 THEN false WHEN distance <= 2147483648 THEN true
-  ELSE coalesce(pg_xact_status(earlier_xid::text::xid8) = 'committed', true) END";
 
 /// Returns a full ID above that of every version which `session` has read so far.
 pub(crate) async fn read_xid_bound(session: &Session) -> Result<u64> {
@@ -58,25 +50,6 @@ pub(crate) async fn list_older_xids(
             .query_values(LIST_OLDER_XIDS, &[&xids, &bound])
             .await?,
     ))
-}
-
-/// Returns those of `versions`, which are values of `xmin` in `snapshot`, that a transaction since then may have had too.
-/// `bound` is above the full ID of each such transaction.
-pub async fn list_recurring_versions(
-    snapshot: &Session,
-    versions: &[&String],
-    bound: u64,
-) -> Result<HashSet<String>> {
-    let mut versions = HashSet::from_iter(versions.iter().copied().cloned());
-    let query = format!("SELECT xid::text FROM ({LIST_OLDER_XIDS}) older");
-    let xids = Vec::from_iter(versions.iter().flat_map(|it| it.parse::<i64>()));
-    for xid in snapshot
-        .query_values::<String>(&query, &[&xids, &(bound as i64)])
-        .await?
-    {
-        versions.remove(&xid);
-    }
-    Ok(versions)
 }
 
 /// Returns those of `versions`, which are values of `xmin` of catalog rows at `cut`, that a later change of a catalog has

@@ -9,12 +9,14 @@ pub mod column_history;
 mod conversions;
 pub mod definitions;
 mod earlier_undos;
+mod identities;
 mod interleaving;
 pub mod large_objects;
 pub mod ledger;
 pub mod lineage;
 pub mod names;
 pub mod overlapping_undos;
+pub mod recurring_xids;
 mod refill;
 mod restored_rows;
 pub mod rewrites;
@@ -28,6 +30,7 @@ mod versions;
 
 use crate::catalog::RoleName;
 use crate::definitions::SchemaReversal;
+use crate::identities::IdentityCheck;
 use crate::large_objects::LargeObjects;
 use crate::ledger::{list_reversed_keys, list_unmerged_entries};
 use crate::sessions::{SessionPool, Snapshots};
@@ -109,13 +112,17 @@ pub async fn read_facts(
         reader.unmerged_entries = list_unmerged_entries(&ledger, now).await?;
     }
     (reader.facts.ledger, reader.facts.reports_progress) = (Some(ledger), true);
-    reader.register_tables(&query_tables(now).await?);
+    let (tables, identities) = tokio::try_join!(query_tables(now), IdentityCheck::start(now))?;
+    reader.register_tables(&tables);
+    reader.identities = identities;
     let mut last_pools = Some(pools);
     for (step_index, step) in steps.into_iter().enumerate().rev() {
         let create_pools = || [step.before, step.after].map(|lsn| SessionPool::new(snapshots, lsn));
         let pools = last_pools.take().unwrap_or_else(create_pools);
         reader.read_step(&pools, step, step_index as u64).await?;
     }
+    reader.identities.scan_commits(snapshots).await?;
+    reader.facts.expiry_xid = reader.identities.expiry_xid;
     reader.record_left_out_changes()?;
     for reversal in &mut reader.facts.schema_reversals {
         reversal.follow_recreated_checks(now).await?;
@@ -140,6 +147,8 @@ pub struct Facts {
     /// The OID of a partitioned table, and a step in which the halves of its moves may have different IDs.
     pub unpaired_moves: BTreeSet<(u32, u64)>,
     pub large_objects: Option<LargeObjects>,
+    /// From this full transaction ID on, an `xmin` no longer identifies each of `large_objects`.
+    pub expiry_xid: Option<u64>,
     /// From `list_restarted_sequences`.
     pub restarted_sequences: Vec<Sequence>,
     pub ledger: Option<Ledger>,
@@ -165,6 +174,7 @@ impl Facts {
             role_names: BTreeSet::new(),
             unpaired_moves: BTreeSet::new(),
             large_objects: None,
+            expiry_xid: None,
             restarted_sequences: Vec::new(),
             ledger: None,
             step_cuts: None,

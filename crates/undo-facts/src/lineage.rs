@@ -86,6 +86,11 @@ impl<'a> CommitPages<'a> {
         }
     }
 
+    /// Whether the pages so far lack a commit whose transaction started before the retention window.
+    pub fn has_omitted_commits(&self) -> bool {
+        self.omitted_instant_count > 0
+    }
+
     pub async fn read_page(&mut self) -> Result<Option<Vec<Commit>>> {
         while let Some(period) = self.periods.pop() {
             let (since, until) = (period.start, period.end);

@@ -5,6 +5,7 @@ use crate::catalog::{list_columns, list_invalid_checks, list_role_names};
 use crate::conversions::Conversions;
 use crate::definitions::{SchemaReversal, plan_reversal};
 use crate::earlier_undos::classify_writes;
+use crate::identities::{IdentityCheck, Object};
 use crate::interleaving::trace_step;
 use crate::large_objects::{CATALOGS, list_changed_objects, read_objects};
 use crate::ledger::list_earlier_undos;
@@ -73,6 +74,18 @@ impl Table {
             file_number: self.filenode,
         }
     }
+
+    fn describe_identity(&self) -> Object {
+        Object {
+            version: self.creation_xid.to_string(),
+            description: self.name.clone(),
+            is_large_object: false,
+            file: RelationId {
+                file_number: self.oid,
+                ..self.get_file()
+            },
+        }
+    }
 }
 
 /// Reads steps from the newest to the oldest.
@@ -88,6 +101,9 @@ pub struct StepReader<'a> {
     creation_xids: HashMap<u32, u32>,
     /// By OID: the name of a table whose OID a later table has got, after the OIDs wrapped around.
     reused_oids: HashMap<u32, String>,
+    /// The tables whose rows or definitions the current step's reversal changes.
+    changed_oids: HashSet<u32>,
+    pub identities: IdentityCheck,
     /// By the OID of a table that is read in part: the IDs of the changes that are not read.
     pub left_out_ids: HashMap<u32, Vec<u64>>,
     pub unmerged_entries: Vec<UnmergedEntry>,
@@ -227,6 +243,8 @@ impl<'a> StepReader<'a> {
             conversions: Conversions::default(),
             creation_xids: HashMap::new(),
             reused_oids: HashMap::new(),
+            changed_oids: HashSet::new(),
+            identities: IdentityCheck::default(),
             left_out_ids: HashMap::new(),
             unmerged_entries: Vec::new(),
             cascades: HashMap::new(),
@@ -275,7 +293,8 @@ impl<'a> StepReader<'a> {
         }
     }
 
-    fn refuse_reused_oid(&self, table_oid: u32) -> Result<()> {
+    fn refuse_reused_oid(&mut self, table_oid: u32) -> Result<()> {
+        self.changed_oids.insert(table_oid);
         self.reused_oids.get(&table_oid).map_or(Ok(()), |name| {
             Err(refuse_reversal(format!(
                 "the changes of {name}, because that table was dropped, and another has got its OID {table_oid}"
@@ -428,6 +447,15 @@ impl<'a> StepReader<'a> {
                 )
                 .await?,
             );
+        }
+        // A table that the step dropped looks unchanged if another has got its OID, and so its file number.
+        for file in step.commits.iter().flat_map(|it| &it.dropped_relations) {
+            let versions = all_versions.get(&file.file_number);
+            if versions.is_some_and(|it| it.list_files() == [Some(*file); 2])
+                && self.is_selected(file.file_number)
+            {
+                self.refuse_reused_oid(file.file_number)?;
+            }
         }
         let has_unpaired_moves = has_unpaired_moves(&step.commits);
         let move_sources = list_sources_of_moved_copies(&step.commits);
@@ -590,6 +618,22 @@ impl<'a> StepReader<'a> {
                 objects,
             )
             .await?;
+        }
+        let mut tables = [Vec::new(), Vec::new()];
+        for oid in self.changed_oids.drain() {
+            if let Some(versions) = all_versions.get(&oid) {
+                let side = usize::from(versions.tables[0].is_none());
+                tables[side].push(versions.get_first().describe_identity());
+            }
+        }
+        for ((pool, cut), tables) in pools.iter().zip([start, end]).zip(tables) {
+            self.identities.add_objects(pool, cut, tables).await?;
+        }
+        if !object_oids.is_empty() {
+            let oids = Vec::from_iter(object_oids);
+            self.identities
+                .add_large_objects(&pools[1], end, &oids)
+                .await?;
         }
         Ok(())
     }

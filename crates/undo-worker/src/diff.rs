@@ -73,9 +73,13 @@ impl Branches for ComparedBranches {
             .await
     }
 
-    async fn list_diverged_commits(&self, side: Side, file: RelationId) -> Result<Vec<Commit>> {
+    async fn list_diverged_commits(
+        &self,
+        side: Side,
+        file: RelationId,
+    ) -> Result<Option<Vec<Commit>>> {
         let Some(start) = self.task.divergence_point else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let query = ChangeQuery {
             selection: CommitSelection::Period {
@@ -91,12 +95,12 @@ impl Branches for ComparedBranches {
                     ErrorCode::TimeOutOfRange | ErrorCode::LimitExceeded
                 ) =>
             {
-                Vec::new()
+                return Ok(None);
             }
             result => result?.commits,
         };
         commits.retain(|commit| commit.after > start.lsn);
-        Ok(commits)
+        Ok(Some(commits))
     }
 
     /// The database may have another name at `lsn`, or not exist.

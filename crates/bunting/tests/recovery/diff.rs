@@ -641,3 +641,52 @@ async fn a_script_is_refused_after_a_conversion_with_the_xmin_of_its_column() {
         "{failure:?}"
     );
 }
+
+#[tokio::test]
+async fn a_script_tells_objects_apart_that_share_their_oid_and_xmin() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.install_counter_functions(&main).await;
+    cluster.drop_templates(&main).await;
+    cluster.set_next_oid(&main, 200_000).await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 12);
+        CREATE TABLE files (id int PRIMARY KEY, body oid); INSERT INTO files VALUES (1, lo_from_bytea(101, 'a'));
+        CREATE TABLE kept (id int PRIMARY KEY); INSERT INTO kept VALUES (1)";
+    run_sql(&main, setup).await;
+    cluster.create_branch(&main, "old").await;
+    let xid = query_i64(&main.connect_client().await, "SELECT xmin FROM t").await;
+    let removal = "DROP TABLE t; DELETE FROM files; DELETE FROM kept; SELECT lo_unlink(101)";
+    run_sql(&main, removal).await;
+    cluster.skip_xids(&main, 1).await;
+    cluster.set_next_oid(&main, 199_900).await;
+    let replacement = "DO $$ BEGIN WHILE lo_creat(-1) < 199999 LOOP END LOOP; END $$;
+        CREATE TABLE t (id int PRIMARY KEY, total int); SELECT lo_from_bytea(101, 'other')";
+    cluster
+        .commit_with_xid(&main, xid as u32, replacement)
+        .await;
+    let oid = query_i64(&main.connect_client().await, "SELECT 't'::regclass::oid").await;
+    assert_eq!(oid, 200_000);
+    let list_arguments = |table| ["diff", "shop", "old", "main", "--sql", "--table", table];
+    for (table, expected) in [("t", "is not the relation"), ("files", "conflict")] {
+        let failure = cluster.expect_failure(&list_arguments(table)).await;
+        assert!(failure.get_message().contains(expected), "{failure:?}");
+    }
+    run_for_text(&cluster, &list_arguments("kept")).await;
+}
+
+#[tokio::test]
+async fn a_script_is_refused_after_a_conversion_with_the_xmin_of_a_new_table() {
+    let cluster = TestCluster::start().await;
+    let main = cluster.create_tenant("shop").await;
+    cluster.install_counter_functions(&main).await;
+    cluster.drop_templates(&main).await;
+    let old = cluster.create_branch(&main, "old").await;
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 12)";
+    tokio::join!(run_sql(&main, setup), run_sql(&old, setup));
+    let xid = query_i64(&main.connect_client().await, "SELECT xmin FROM t").await;
+    let conversion = "ALTER TABLE t ALTER total TYPE int USING total * 100";
+    cluster.commit_with_xid(&main, xid as u32, conversion).await;
+    let arguments = ["diff", "shop", "old", "main", "--table=t", "--sql"];
+    let failure = cluster.expect_failure(&arguments).await;
+    assert!(failure.get_message().contains("total."), "{failure:?}");
+}
