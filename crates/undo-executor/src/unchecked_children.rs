@@ -35,8 +35,10 @@ const WRITTEN_PARENTS: &str = "rows of that table were updated or deleted";
 const REPLACED_TABLE: &str = "another table may have stood in for that table";
 
 /// The foreign keys that this transaction has created or extended to a partition, with their tables.
+/// The keys $1 existed before the first step, so it has only renamed or moved those that still have no parent.
 const LIST_RECREATED_KEYS: &str = "
-WITH RECURSIVE keys AS (SELECT oid, conparentid FROM pg_constraint WHERE contype = 'f' AND xmin = pg_current_xact_id()::xid
+WITH RECURSIVE keys AS (SELECT oid, conparentid FROM pg_constraint
+  WHERE contype = 'f' AND xmin = pg_current_xact_id()::xid AND (conparentid <> 0 OR oid <> ALL ($1))
   UNION SELECT c.oid, c.conparentid FROM keys JOIN pg_constraint c ON c.oid = keys.conparentid)
 SELECT conrelid::int8 AS table_oid, quote_ident(conname) AS name FROM keys JOIN pg_constraint c USING (oid) WHERE c.conparentid = 0";
 
@@ -191,7 +193,10 @@ async fn list_recreated_keys<'a>(
         table_oid: u32,
         name: String,
     }
-    let names: Vec<KeyName> = session.query_records(LIST_RECREATED_KEYS, &[]).await?;
+    let old_oids = Vec::from_iter(start.references.iter().map(|it| it.oid));
+    let names: Vec<KeyName> = session
+        .query_records(LIST_RECREATED_KEYS, &[&old_oids])
+        .await?;
     let table_oids = Vec::from_iter(names.iter().map(|it| it.table_oid));
     let (names, mut keys) = (HashSet::<_>::from_iter(names), Vec::new());
     let new_oids = list_new_oids(session).await?;
@@ -342,7 +347,10 @@ pub(crate) async fn check_recreated_keys(
 ) -> Result<()> {
     let (session, snapshots) = (transaction.session, tracing.snapshots);
     let query = format!("SELECT EXISTS ({LIST_RECREATED_KEYS})");
-    if !session.query_values::<bool>(&query, &[]).await?[0] {
+    if !session
+        .query_values::<bool>(&query, &[&Vec::<u32>::new()])
+        .await?[0]
+    {
         return Ok(());
     }
     let start = Schema::read_snapshot(snapshots, steps.start.lsn).await?;

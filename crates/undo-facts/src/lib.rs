@@ -121,6 +121,7 @@ pub async fn read_facts(
         let pools = last_pools.take().unwrap_or_else(create_pools);
         reader.read_step(&pools, step, step_index as u64).await?;
     }
+    reader.deferred_changes.refuse_remaining()?;
     reader.identities.scan_commits(snapshots).await?;
     reader.facts.expiry_xid = reader.identities.expiry_xid;
     reader.record_left_out_changes()?;

@@ -29,6 +29,7 @@ use undo_plan::catalog::Column;
 use undo_plan::changes::{
     Batch, Changes, Identity, STEP_SHIFT, SourceColumn, StepHistory, TableChanges,
 };
+use undo_plan::definitions::deferred::DeferredChanges;
 use undo_plan::interleaving::{Row, RunMerging};
 use undo_plan::ledger::{LEDGER, UnmergedEntry};
 use undo_plan::net::{NetChange, Replacements, list_net_changes};
@@ -97,6 +98,7 @@ pub struct StepReader<'a> {
     pub excluded_oids: HashSet<u32>,
     pub step_count: usize,
     conversions: Conversions,
+    pub deferred_changes: DeferredChanges,
     /// By OID: the transaction that created the latest table with that OID.
     creation_xids: HashMap<u32, u32>,
     /// By OID: the name of a table whose OID a later table has got, after the OIDs wrapped around.
@@ -241,6 +243,7 @@ impl<'a> StepReader<'a> {
             excluded_oids: HashSet::new(),
             step_count,
             conversions: Conversions::default(),
+            deferred_changes: DeferredChanges::default(),
             creation_xids: HashMap::new(),
             reused_oids: HashMap::new(),
             changed_oids: HashSet::new(),
@@ -343,6 +346,7 @@ impl<'a> StepReader<'a> {
                 (table_oids, &self.excluded_oids),
                 (&step.commits, step_index),
                 reversed_keys,
+                &mut self.deferred_changes,
             )
             .await?;
             for oid in reversal

@@ -372,24 +372,40 @@ async fn an_action_of_ddl_and_bookkeeping_writes_needs_no_choice() {
     assert_eq!(count_commits(&action["undo"]), count_commits(&action));
 }
 
-/// An expected failure, which `docs/known-issues.md` describes.
 #[tokio::test]
-#[should_panic(expected = "undo cannot reverse: alter index")]
-async fn the_undo_of_a_concurrent_index_build_succeeds_beside_traffic() {
+async fn the_undo_of_a_concurrent_index_statement_succeeds_beside_traffic() {
     let fixture = Fixture::start().await;
-    let statements = ["BEGIN; INSERT INTO carts VALUES (0); CREATE INDEX ON clicks (id)"];
-    let application = fixture.run_session("shop", &statements).await;
-    let build = fixture.run_session("migrate", &["CREATE INDEX CONCURRENTLY ON carts (id)"]);
-    tokio::join!(build, async {
-        let query = "SELECT count(*) FROM pg_locks WHERE locktype = 'virtualxid' AND NOT granted";
-        test_cluster::wait_until("the build waits", async || {
-            test_cluster::query_i64(&application, query).await > 0
-        })
-        .await;
-        query_rows(&application, "COMMIT").await;
-    });
-    let action = fixture.find_action("migrate").await;
-    fixture.apply_undo(&action["undo"]).await;
+    let index = "CREATE INDEX plans ON users (plan); COMMENT ON INDEX plans IS 'billing'";
+    let observer = fixture.run_session("setup", &[index]).await;
+    let list_indexes = "SELECT string_agg(concat(pg_get_indexdef(indexrelid), indisvalid, obj_description(indexrelid)), ',' ORDER BY 1)
+        FROM pg_index WHERE indrelid = 'users'::regclass AND NOT indisprimary";
+    let expected = query_text(&observer, list_indexes).await;
+    for (name, statement) in [
+        ("create", "CREATE INDEX CONCURRENTLY ON users (plan, id)"),
+        ("drop", "DROP INDEX CONCURRENTLY plans"),
+    ] {
+        let traffic = "BEGIN; UPDATE users SET plan = 1 WHERE id = 1; CREATE INDEX ON clicks (id)";
+        let application = fixture.run_session("shop", &[traffic]).await;
+        let statements = [statement];
+        tokio::join!(fixture.run_session(name, &statements), async {
+            let query =
+                "SELECT count(*) FROM pg_locks WHERE locktype = 'virtualxid' AND NOT granted";
+            test_cluster::wait_until("the statement waits", async || {
+                test_cluster::query_i64(&application, query).await > 0
+            })
+            .await;
+            query_rows(&application, "COMMIT").await;
+        });
+        let action = fixture.find_action(name).await;
+        for _ in 0..2 {
+            fixture.apply_undo(&action["undo"]).await;
+            assert_eq!(
+                query_text(&observer, list_indexes).await,
+                expected,
+                "{name}"
+            );
+        }
+    }
 }
 
 #[tokio::test]

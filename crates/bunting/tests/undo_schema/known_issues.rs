@@ -63,18 +63,3 @@ async fn two_clients_of_an_external_pooler_are_two_actions() {
         "known issue: the undo has another client's commit"
     );
 }
-
-#[tokio::test]
-#[should_panic(expected = "may refer to another row")]
-async fn a_foreign_key_that_changed_its_schema_causes_no_conflict() {
-    let cluster = TestCluster::start().await;
-    let main = cluster.create_tenant("shop").await;
-    let tables = "CREATE SCHEMA eu; CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1), (2)
-        CREATE TABLE notes (id int PRIMARY KEY, item_id int REFERENCES items ON UPDATE CASCADE); INSERT INTO notes VALUES (1, 2)";
-    run_transactions(&main, tables).await;
-    let mistake = "ALTER TABLE notes SET SCHEMA eu; DELETE FROM items WHERE id = 1";
-    let undo = run_target_commits(&main, mistake).await;
-    run_transactions(&main, "UPDATE items SET id = 3 WHERE id = 2").await;
-    let result = run_undo(&cluster, &undo, &["--apply"]).await;
-    assert!(result.is_ok(), "known issue: {result:?}");
-}

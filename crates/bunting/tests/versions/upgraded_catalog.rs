@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use test_cluster::undo::{run_target_commits, run_undo};
 use test_cluster::{
     Branch, Client, ProcessId, Signal, TestCluster, WAIT_TIMEOUT, connect_client, query_i64,
     query_text, try_connect, wait_for_value, wait_until,
@@ -278,4 +279,35 @@ async fn undo_recreates_functions_with_the_oids_of_an_excluded_table_and_its_seq
     cluster.run_command(&undo).await;
     let query = "SELECT count(*) FROM pg_proc WHERE proowner = 'author'::regrole";
     assert_eq!(query_i64(&client, query).await, 500);
+}
+
+#[tokio::test]
+async fn undo_restores_the_not_null_constraints_that_the_upgrade_has_named() {
+    let (cluster, main) = start_with_items(TestCluster::builder()).await;
+    let schema = "CREATE TABLE events (id int PRIMARY KEY, total int NOT NULL) PARTITION BY LIST (id);
+        CREATE TABLE events_1 PARTITION OF events DEFAULT; INSERT INTO events VALUES (1, 2);
+        CREATE TABLE parent (id int PRIMARY KEY, total int NOT NULL, size int NOT NULL); CREATE TABLE child () INHERITS (parent);
+        CREATE TABLE grandchild () INHERITS (child); INSERT INTO grandchild VALUES (1, 2, 3)";
+    execute_sql(&main.connect_client().await, schema).await;
+    cluster.run_command(&UPGRADE).await;
+    let list_constraints = "SELECT string_agg(concat_ws(' ', conrelid::regclass, conname, conislocal, coninhcount), ', ' ORDER BY conrelid, conname)
+        FROM pg_constraint WHERE connamespace = 'public'::regnamespace";
+    let client = main.connect_client().await;
+    let expected = query_text(&client, list_constraints).await;
+    for migration in [
+        "ALTER TABLE events ALTER total TYPE bigint",
+        "ALTER TABLE parent ALTER total TYPE bigint",
+        "ALTER TABLE parent ALTER total DROP NOT NULL",
+        "ALTER TABLE parent DROP size",
+    ] {
+        let undo = run_target_commits(&main, migration).await;
+        run_undo(&cluster, &undo, &["--apply"])
+            .await
+            .expect(migration);
+        assert_eq!(
+            query_text(&client, list_constraints).await,
+            expected,
+            "{migration}"
+        );
+    }
 }

@@ -166,7 +166,7 @@ impl<'a> SchemaExecution<'a> {
                 );
             }
             drop_replaced_types(reversal, transaction).await?;
-            verify_definitions(reversal, transaction).await?;
+            verify_definitions(reversal, transaction, self.reversals).await?;
             advance_replaced_sequences(reversal, transaction).await?;
             transaction
                 .run_statements(Vec::from_iter(reversal.oid_entries.clone()))
@@ -400,7 +400,16 @@ async fn drop_created_objects(
 async fn verify_definitions(
     reversal: &SchemaReversal,
     transaction: &Transaction<'_>,
+    reversals: &[SchemaReversal],
 ) -> Result<()> {
+    let earlier = reversals
+        .iter()
+        .filter(|it| it.step_index < reversal.step_index);
+    let creations = earlier
+        .flat_map(|it| &it.changes)
+        .filter(|it| matches!(it, Change::Create(_)));
+    // The reversals of those steps verify that these are gone.
+    let created_ids = HashSet::<_>::from_iter(creations.map(|it| &it.get_entry().id));
     let condition = "(age(xmin) <= 0 OR oid = ANY ($1))";
     let current = list_entries(
         transaction.session,
@@ -427,6 +436,7 @@ async fn verify_definitions(
         // A recreated type or a parsed body makes a field differ.
         Change::Alter { old, fields, .. } => {
             identities.contains(&get_identity(old))
+                || created_ids.contains(&old.id)
                 || current.get(&old.id).is_some_and(|now| {
                     fields
                         .iter()

@@ -4,6 +4,7 @@
 //! reversed and verified in the undo's transaction, reported as left out, or refused by name.
 
 pub mod adaptations;
+mod adoptions;
 pub mod attachments;
 mod checks;
 mod creation;
@@ -15,6 +16,7 @@ pub mod replaced_sequences;
 mod sequences;
 
 use crate::definitions::adaptations::{ParentChanges, list_name_holders};
+use crate::definitions::adoptions::add_adopted_objects;
 use crate::definitions::attachments::Parent;
 use crate::definitions::creation::{list_dependencies, plan_creation};
 use crate::definitions::entries::{list_changed_entries, list_entries, query_addresses};
@@ -33,7 +35,8 @@ use undo_plan::definitions::changes::keep_replaced_schemas;
 use undo_plan::definitions::changes::{
     Change, describe_changes, extract_changes, list_changes, list_irreversible, refuse_changes,
 };
-use undo_plan::definitions::creation::{Creation, StatementKind};
+use undo_plan::definitions::creation::{Creation, Statement, StatementKind};
+use undo_plan::definitions::deferred::DeferredChanges;
 use undo_plan::definitions::entries::{Address, Entry};
 use undo_plan::ledger::LEDGER;
 use undo_plan::refusals::refuse_reversal;
@@ -43,6 +46,11 @@ use undo_plan::sql::{format_literal, join_list};
 const LIST_EXTENSION_TABLES: &str = "
 SELECT classid::int8 AS class, objid::int8 AS oid, 0 AS sub FROM pg_depend JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid)
 WHERE deptype = 'e' AND (refclassid, refobjid, refobjsubid) IN (SELECT * FROM unnest($1::oid[], $2::oid[], $3::int[])) AND relkind = 'r'";
+
+/// The invalid indexes among the addresses $1 to $3 that belong to no constraint. No statement creates one, but one drops it.
+const LIST_INVALID_INDEXES: &str = "
+SELECT class::int8, e.oid::int8, sub FROM unnest($1::oid[], $2::oid[], $3::int[]) e (class, oid, sub) JOIN pg_index ON indexrelid = e.oid
+WHERE NOT indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE (conrelid, conindid) = (indrelid, indexrelid))";
 
 /// The columns that store values of the row types of the tables $1, also inside another type.
 const LIST_ROW_TYPE_COLUMNS: &str = "
@@ -121,9 +129,11 @@ pub(crate) async fn plan_reversal(
     (table_oids, excluded_oids): (Option<&HashSet<u32>>, &HashSet<u32>),
     (commits, step_index): (&[types::changes::Commit], u64),
     reversed_keys: &HashSet<String>,
+    deferred: &mut DeferredChanges,
 ) -> Result<(Option<SchemaReversal>, SchemaReversal)> {
     let (mut old, mut new) = list_changed_entries(before, after, commits).await?;
     add_inheritance_fields([before, after], [&mut old, &mut new]).await?;
+    deferred.move_drops(&mut new);
     let mut left_out = list_changes(old, new);
     let mut changes = match table_oids {
         Some(oids) => {
@@ -141,6 +151,11 @@ pub(crate) async fn plan_reversal(
     };
     left_out
         .extend(changes.extract_if(.., |change| change.is_maintenance() || is_excluded(change)));
+    add_adopted_objects([before, after], &mut changes, &left_out).await?;
+    deferred.merge_into_creations(&mut changes);
+    if step_index > 0 {
+        deferred.defer_changes(&mut changes);
+    }
     let format_key = |change: &Change| {
         let Address { class, oid, sub } = change.get_address();
         format!("{step_index}.{class}.{oid}.{sub}")
@@ -281,10 +296,16 @@ async fn plan_changes(
         .filter(|(_, catalog)| matches!(catalog.as_str(), "pg_class" | "pg_attribute"))
         .map(|(address, _)| *address)
         .collect();
-    let (creation, removal) = tokio::try_join!(
+    let created_indexes = created.iter().filter(|(_, catalog)| catalog == "pg_index");
+    let created_indexes = Vec::from_iter(created_indexes.map(|(address, _)| *address));
+    let (creation, mut removal) = tokio::try_join!(
         plan_creation(before, dropped),
         plan_creation(after, created)
     )?;
+    for address in query_addresses(after, LIST_INVALID_INDEXES, &created_indexes, &[]).await? {
+        let statement = Statement::new(address, StatementKind::Definition, String::new());
+        removal.statements.push(statement);
+    }
     let irreversible = list_irreversible(&changes, [&creation, &removal]);
     if !irreversible.is_empty() {
         return Err(refuse_changes(irreversible));

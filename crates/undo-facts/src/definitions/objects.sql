@@ -6,18 +6,22 @@ SELECT e.class::int8, e.oid::int8, e.sub, name, namespace::int8, rename_command,
         WHERE type = 'table' AND inhrelid = e.oid AND inhseqno = 1) AS detach_command,
        -- Of a table's rows, or of the keys and values of the rows in which a column differs from its
        -- constant default.
-       (SELECT format('SELECT concat(count(*), '' '', sum(hashtextextended(ROW(%s)::text, 0))) FROM ONLY %s t%s',
+       (SELECT format('SELECT concat(count(*), '' '', sum(hashtextextended(ROW(%s)::text, 0)), %L) FROM ONLY %s t%s',
            CASE e.sub WHEN 0 THEN 't.*' ELSE format('%I, %s', name, coalesce(
              (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_index JOIN pg_attribute
                 ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = c.oid AND indisprimary), 'xmin')) END,
-           c.oid::regclass, CASE WHEN e.sub > 0 THEN (
-             -- A domain may refuse a cast of NULL.
-             SELECT format(' WHERE %I::text IS DISTINCT FROM %s', attname,
-                           coalesce('(' || pg_get_expr(adbin, adrelid) || ')::' || format_type(atttypid, atttypmod) || '::text', 'NULL'))
-             FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-               AND (attgenerated <> '' OR adbin::text !~ ':funcformat 0|SQLVALUEFUNCTION')
-             WHERE (attrelid, attnum) = (e.oid, e.sub)) END)
-        FROM pg_class c WHERE (c.tableoid, c.oid) = (e.class, e.oid) AND relkind = 'r') AS digest_query,
+           domain_digest, c.oid::regclass, condition)
+        FROM pg_class c LEFT JOIN LATERAL (
+          -- A domain may refuse a cast of NULL.
+          SELECT format(' WHERE %I::text IS DISTINCT FROM %s', attname, CASE WHEN is_constant THEN
+                   '(' || pg_get_expr(tree, coalesce(adrelid, 0)) || ')::' || format_type(atttypid, atttypmod) || '::text' ELSE 'NULL' END),
+                 -- No catalog row of the column shows a later change of its domain's default.
+                 CASE WHEN is_constant AND adbin IS NULL THEN ' ' || md5(tree::text) END
+          FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+            LATERAL (SELECT coalesce(adbin, typdefaultbin)) d (tree),
+            LATERAL (SELECT attgenerated <> '' OR tree::text !~ ':funcformat 0|SQLVALUEFUNCTION') k (is_constant)
+          WHERE (attrelid, attnum) = (e.oid, e.sub)) defaults (condition, domain_digest) ON true
+        WHERE (c.tableoid, c.oid) = (e.class, e.oid) AND relkind = 'r') AS digest_query,
        CASE WHEN type IN ('table', 'table column') THEN 'LOCK ' || e.oid::regclass END AS lock_command
 FROM unnest($1::oid[], $2::oid[], $3::int[]) e (class, oid, sub), pg_identify_object(class, oid, sub) i (type, schema, local_name, identity),
   concat(upper(replace(type, 'statistics object', 'statistics')), ' ', identity) target, LATERAL (

@@ -290,5 +290,9 @@ SELECT e.class::int8, e.oid::int8, e.sub, e.catalog, s.* FROM entries e, LATERAL
   FROM pg_default_acl d, aclexplode(defaclacl) WHERE catalog = 'pg_default_acl' AND d.oid = e.oid AND defaclnamespace <> 0
 ) s
 WHERE s.text IS NOT NULL ORDER BY rank,
-  (SELECT -count(*) FROM pg_constraint k, pg_partition_ancestors(conrelid) WHERE rank = 57 AND k.oid = e.oid),
+  -- A child's not-null constraint precedes its parent's, which then adopts it under its own name.
+  (WITH RECURSIVE ancestors (oid) AS (
+     SELECT conrelid FROM pg_constraint k WHERE rank = 57 AND (k.tableoid, k.oid) = (e.class, e.oid)
+     UNION SELECT inhparent FROM ancestors a JOIN pg_inherits ON inhrelid = a.oid)
+   SELECT -count(*) FROM ancestors),
   e.oid, e.sub, s.kind NOT IN ('revocation', 'conversion')

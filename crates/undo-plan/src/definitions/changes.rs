@@ -2,6 +2,7 @@
 
 use crate::definitions::creation::{Creation, StatementKind};
 use crate::definitions::entries::{Address, Entries, Entry};
+use crate::definitions::rebuilds::list_rebuilt_objects;
 use crate::refusals::refuse_reversal;
 use outcomes::OperationError;
 use std::collections::{HashMap, HashSet};
@@ -138,6 +139,14 @@ impl Change {
             .collect()
     }
 
+    /// Whether no statement sets one of its fields back.
+    pub(crate) fn alters_irreversible_field(&self) -> bool {
+        let restored = self.list_restored_fields().concat();
+        let is_restored =
+            |it: &String| is_name_field(it) || restored.contains(&&**it) || it == "comment";
+        matches!(self, Self::Alter { fields, .. } if !fields.iter().all(is_restored))
+    }
+
     /// Describes the change, or with `is_reversed` its reversal.
     fn describe_change(&self, is_reversed: bool) -> String {
         let entry = self.get_entry();
@@ -193,55 +202,6 @@ pub fn list_changes(before: Entries, mut after: Entries) -> Vec<Change> {
     changes
 }
 
-/// Returns both addresses of each index that was replaced by an equal one, as in `REINDEX CONCURRENTLY`, and of each such
-/// not-null constraint of a converted column. PostgreSQL 18 replaces that, and cannot drop the one of an identity.
-fn list_rebuilt_objects(changes: &[Change]) -> HashSet<Address> {
-    let conversions = changes.iter().filter(|it| it.is_conversion());
-    let converted_columns: HashSet<_> = conversions
-        .map(Change::get_address)
-        .map(|it| (it.oid, i64::from(it.sub)))
-        .collect();
-    let find_constrained_column = |entry: &Entry| {
-        entry.fields.get("contype").filter(|it| *it == "n")?;
-        Some((entry.table_oid?, entry.fields["conkey"][0].as_i64()?))
-    };
-    // An index that was dropped with its column or constraint must be recreated with it.
-    let altered_tables: HashSet<_> = changes
-        .iter()
-        .map(Change::get_entry)
-        .filter(|entry| matches!(entry.id.catalog.as_str(), "pg_attribute" | "pg_constraint"))
-        .map(|entry| entry.table_oid)
-        .collect();
-    // The options and the comment of an index are other entries with its address.
-    let mut definitions: HashMap<Address, Vec<&str>> = HashMap::new();
-    for entry in changes.iter().map(Change::get_entry) {
-        definitions
-            .entry(entry.id.address)
-            .or_default()
-            .push(&entry.definition);
-    }
-    let mut groups: HashMap<_, Vec<Address>> = HashMap::new();
-    for change in changes {
-        let (Change::Drop(entry) | Change::Create(entry)) = change else {
-            continue;
-        };
-        let column = find_constrained_column(entry).filter(|it| converted_columns.contains(it));
-        if column.is_some()
-            || entry.id.catalog == "pg_index" && !altered_tables.contains(&entry.table_oid)
-        {
-            groups
-                .entry((column, &definitions[&entry.id.address]))
-                .or_default()
-                .push(entry.id.address);
-        }
-    }
-    groups
-        .into_values()
-        .filter(|group| group.len() == 2)
-        .flatten()
-        .collect()
-}
-
 /// Omits the parts of a table that is itself created or dropped.
 pub fn describe_changes<'a>(
     changes: impl IntoIterator<Item = &'a Change>,
@@ -284,11 +244,8 @@ pub fn list_irreversible<'a>(changes: &'a [Change], creations: [&Creation; 2]) -
         .map(|it| (it.address, it.catalog.as_str()))
         .collect();
     let is_reversible = |change: &Change| {
-        if let Change::Alter { fields, .. } = change {
-            let restored = change.list_restored_fields().concat();
-            return fields
-                .iter()
-                .all(|it| is_name_field(it) || restored.contains(&&**it) || it == "comment");
+        if matches!(change, Change::Alter { .. }) {
+            return !change.alters_irreversible_field();
         }
         let entry = change.get_entry();
         let (address, catalog) = (entry.id.address, entry.id.catalog.as_str());

@@ -15,7 +15,7 @@ pub struct Address {
     pub sub: i32,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, PartialOrd, Ord, Deserialize)]
 pub struct EntryId {
     #[serde(flatten)]
     pub address: Address,

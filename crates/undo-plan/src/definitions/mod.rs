@@ -2,4 +2,6 @@
 
 pub mod changes;
 pub mod creation;
+pub mod deferred;
 pub mod entries;
+mod rebuilds;

@@ -504,10 +504,12 @@ JOIN {children} child ON {is_reference}{removed_join}) referenced"
             }
             None => check_children(&child.select_current(), "NULL", ""),
         });
+        // A restored child depends on the row that gets the key, so it needs the removed one only if there is none.
+        let lacks_successor = format!(" WHERE {added_id} IS NULL");
         statements.extend(
             child
                 .select_added()
-                .map(|added| check_children(&added, "NULL", "")),
+                .map(|added| check_children(&added, "NULL", &lacks_successor)),
         );
     }
     statements
