@@ -224,6 +224,7 @@ impl Case<'_> {
         let mut result = undo.as_mut().take_output().unwrap();
         let range = self.statement_ranges[index].clone();
         let circumstances = Circumstances {
+            earlier: &self.statements[..range.start],
             later: &self.statements[range.end..],
             named: &self.statements[range],
             selects_table: name.is_some(),

@@ -141,8 +141,13 @@ fn is_separated_replacement(
     })
 }
 
-/// Whether the mistake inserted the row, another commit has deleted it, and no other row has its key.
-fn is_vanished_insert(schema: &Schema, record: &Record, id: RowId) -> bool {
+/// Whether the mistake inserted the row, another commit has deleted it, and none of `rows` has its key.
+fn is_vanished_insert(
+    schema: &Schema,
+    record: &Record,
+    id: RowId,
+    rows: &BTreeMap<RowId, Row>,
+) -> bool {
     let table = &schema.tables[id.table_index];
     let first = record.changes[&id].iter().find(|it| it.is_target);
     let has_inserted_key = |(other, row): (&RowId, &Row)| {
@@ -154,19 +159,26 @@ fn is_vanished_insert(schema: &Schema, record: &Record, id: RowId) -> bool {
                 == get_key(inserted.and_then(|it| it.new.as_ref()), &table.key_columns)
     };
     first.is_some_and(|it| it.old.is_none())
-        && !record.current.rows.contains_key(&id)
-        && !record.current.rows.iter().any(has_inserted_key)
+        && !rows.contains_key(&id)
+        && !rows.iter().any(has_inserted_key)
 }
 
-/// Whether such a row may still be a conflict: the log loses it, it moved, or the mistake wrote it again.
+/// Whether such a row may still be a conflict: it was written after the undo or its script had read the log, the mistake
+/// wrote it again, it moved, or it may be one half of another row's move.
 fn may_have_returned(record: &Record, id: RowId) -> bool {
-    list_net_changes(&record.changes[&id])[1..]
-        .iter()
-        .any(|it| it.is_target || !it.is_traceable)
-        || record.changes[&id].iter().any(|it| {
-            it.partition_oids[1].is_some()
-                && it.partition_oids[0].is_some()
-                && it.partition_oids[0] != it.partition_oids[1]
+    let changes = &record.changes[&id];
+    let is_move =
+        |change: &RowChange| matches!(&change.partition_oids, [Some(old), Some(new)] if old != new);
+    let mut rows = record.changes.iter();
+    list_net_changes(changes)[1..].iter().any(|it| it.is_target)
+        || changes.iter().any(|it| it.is_after_script || is_move(it))
+        || record
+            .committed_rows
+            .iter()
+            .any(|rows| rows.contains_key(&id))
+        || rows.any(|(other, changes)| {
+            other.table_index == id.table_index
+                && changes.iter().any(|it| it.is_target && is_move(it))
         })
 }
 
@@ -192,10 +204,17 @@ pub fn compute_verdict(schema: &Schema, record: &Record, merges_columns: bool) -
             Ok(row) => {
                 verdict.reversals.insert(*id, row);
             }
-            Err(WrittenAgain) if is_vanished_insert(schema, record, *id) => {
+            Err(WrittenAgain) if is_vanished_insert(schema, record, *id, &record.current.rows) => {
                 let is_replacement = replacements.iter().any(|pair| pair.contains(id));
                 doubtful_ids
                     .extend((is_replacement || may_have_returned(record, *id)).then_some(*id));
+            }
+            // The open transaction has reused its key. The undo writes no such row, so it may precede that commit.
+            Err(WrittenAgain)
+                if (record.committed_rows.iter())
+                    .any(|rows| is_vanished_insert(schema, record, *id, rows)) =>
+            {
+                doubtful_ids.push(*id);
             }
             Err(WrittenAgain) => {
                 verdict.written_again.insert(*id);

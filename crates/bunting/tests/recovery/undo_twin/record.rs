@@ -128,6 +128,8 @@ pub struct Record {
     /// The result of `separate_overwritten_changes`.
     pub separate_conflicts: Vec<RowId>,
     pub has_printed_script: bool,
+    /// The rows without the transaction that is open when the undo starts.
+    pub committed_rows: Option<BTreeMap<RowId, Row>>,
 }
 
 impl Record {

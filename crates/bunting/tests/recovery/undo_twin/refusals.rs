@@ -26,6 +26,7 @@ pub struct Statement {
 
 /// The statements around one undo.
 pub struct Circumstances<'a> {
+    pub earlier: &'a [Statement],
     pub named: &'a [Statement],
     pub later: &'a [Statement],
     pub selects_table: bool,
@@ -116,6 +117,18 @@ impl Circumstances<'_> {
         })
     }
 
+    /// Whether a later undo has changed a table that a named statement affects, and that had lost a column.
+    fn may_have_recreated_column(&self) -> bool {
+        const COLUMN_DROPS: &[&str] = &[" DROP a", " DROP b", " DROP c", " DROP IF EXISTS "];
+        let statements = self.earlier.iter().chain(self.named).chain(self.later);
+        let mut drops = statements.filter(|it| it.sql != UNDO_SQL && it.has_keyword(COLUMN_DROPS));
+        drops.any(|drop| {
+            let mut undos = self.later.iter().filter(|it| it.sql == UNDO_SQL);
+            undos.any(|it| it.table_id == drop.table_id && it.commit_index > drop.commit_index)
+                && self.named.iter().any(|it| it.is_related(drop))
+        })
+    }
+
     /// Whether each cause that `message` gives for asking for `--set` is documented, and applies.
     pub fn needs_assignment(&self, message: &str) -> bool {
         const ADDITIONS: &[&str] = &[" ADD "];
@@ -128,6 +141,10 @@ impl Circumstances<'_> {
             ("may have been a backfill", has_any(&["UPDATE"])),
             ("had no row", has_any(&["DELETE", "TRUNCATE"])),
             ("may have replaced the dropped", has_remaining(DROPS)),
+            (
+                "does not record the value",
+                self.may_have_recreated_column(),
+            ),
         ];
         let valid_causes = causes.iter().filter(|(_, applies)| *applies);
         let valid_count: usize = valid_causes

@@ -192,6 +192,7 @@ impl<'a> Workload<'a> {
             self.run_statement(Writer::Other, &statement).await;
         }
         let snapshot = self.read_snapshot(Writer::Other).await;
+        self.record.committed_rows = Some(self.record.current.rows.clone());
         self.record
             .add_commit(self.generator.schema, snapshot, false);
     }
