@@ -283,6 +283,18 @@ fn a_direct_channel_uses_the_published_position_and_one_exchange_for_predicted_b
 }
 
 #[test]
+fn the_host_serves_a_block_whose_direct_channel_closes_before_the_reply() {
+    let scene = Scene::start();
+    let mut server = open_direct_channel(&scene);
+    let value = scene.read_value(3, move |fixture, key| {
+        server.receive_request().unwrap();
+        drop(server);
+        serve_from_host(fixture, key);
+    });
+    assert_eq!(value, HOST_VALUE);
+}
+
+#[test]
 fn a_late_direct_reply_replaces_no_newer_page_and_answers_no_other_request() {
     let scene = Scene::start();
     let (host, mut server) = (&scene.fixture.host, open_direct_channel(&scene));
