@@ -18,6 +18,6 @@ The pool does not parse SQL, so it ends the connection if any request follows th
 | Failing each request that the pool has received | The rest of a pipeline can still be in transit, and would commit |
 
 **Cost.** A pooled client that cancels a waiting pipeline must reconnect, and another cancellation in the queue takes 10 ms longer.
-A deferred cancellation has no effect if the first message behind the `BEGIN` needs a further read.
+A deferred cancellation had no effect if the first message behind the `BEGIN` needed a further read, until [a later fix](cancelled-savepoint-loses-earlier-statement.md).
 
 **Tests.** `cancel_request_in_a_short_stall_leaves_a_pipelined_statement_in_its_transaction` and `cancellation_ends_the_session_only_if_a_request_is_pipelined`.

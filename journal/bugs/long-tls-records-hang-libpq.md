@@ -22,7 +22,12 @@ of PostgreSQL, as OpenSSL does.
 
 ## Cost
 
-22 more bytes for each 16 KiB of a large result, with TLS 1.3. The CPU time was not measured.
+22 more bytes for each 16 KiB of a large result, with TLS 1.3. An independent model relayed a `COPY` of 1.025 GB ten times with each build,
+alternately (test profile, a loaded machine). The proxy took 1.37 to 2.04 s of CPU time before, median 1.68, and 1.49 to 2.04 s after, median 1.66.
+The median of `psql` rose from 0.82 to 0.89 s.
+
+A passed session of PostgreSQL 18 still has records of 16 KiB inside a long message, which that version writes without its buffer.
+`pgbench` finished 4,000 queries with rows of up to 70 kB on that path.
 
 ## Test
 

@@ -94,6 +94,7 @@ async fn cancel_request_in_a_short_stall_reaches_its_statement() {
         main.connect_client(),
         main.connect_client()
     );
+    let pipelined_client = main.connect_client().await;
     let lock = "CREATE TABLE orders (); COMMIT; BEGIN; LOCK orders";
     holder.batch_execute(lock).await.unwrap();
     cluster.kill_node("log-1");
@@ -102,13 +103,19 @@ async fn cancel_request_in_a_short_stall_reaches_its_statement() {
     sleep(Duration::from_secs(1)).await;
     let cancel = async {
         sleep(Duration::from_secs(2)).await;
-        for session in [&client, &preparer, &waiter] {
+        for session in [&pipelined_client, &client, &preparer, &waiter] {
             session.cancel_token().cancel_query(NoTls).await.unwrap();
         }
         sleep(Duration::from_secs(1)).await;
         cluster.resume_node("log-2");
     };
-    let (result, preparation, lock_wait, ()) = tokio::join!(
+    let send_in_second_write = async {
+        sleep(Duration::from_millis(200)).await;
+        pipelined_client.batch_execute("SELECT pg_sleep(10)").await
+    };
+    let (begin_result, pipelined_result, result, preparation, lock_wait, ()) = tokio::join!(
+        pipelined_client.batch_execute("BEGIN"),
+        send_in_second_write,
         client.batch_execute("SELECT pg_sleep(10)"),
         preparer.prepare("SELECT 1"),
         timeout(
@@ -118,6 +125,7 @@ async fn cancel_request_in_a_short_stall_reaches_its_statement() {
         cancel
     );
     for error in [
+        begin_result.and(pipelined_result).unwrap_err(),
         result.unwrap_err(),
         preparation.unwrap_err(),
         lock_wait.expect("the lock wait continues").unwrap_err(),
@@ -130,29 +138,44 @@ async fn cancel_request_in_a_short_stall_reaches_its_statement() {
 async fn cancel_request_in_a_short_stall_leaves_a_pipelined_statement_in_its_transaction() {
     let cluster = TestCluster::start().await;
     let main = cluster.create_tenant("shop").await;
-    let client = main.connect_client().await;
-    let schema = "CREATE TABLE orders AS SELECT 1 AS id";
+    let connect = || main.connect_client();
+    let (client, read_only_client, savepoint_client) =
+        tokio::join!(connect(), connect(), connect());
+    let schema = "CREATE TABLE orders AS SELECT 1 AS id; CREATE TABLE items ()";
     client.batch_execute(schema).await.unwrap();
+    let insert = "BEGIN; SAVEPOINT latest; INSERT INTO items DEFAULT VALUES";
+    savepoint_client.batch_execute(insert).await.unwrap();
     cluster.kill_node("log-1");
     cluster.pause_node("log-2");
     // Outlasts the read lease.
     sleep(Duration::from_secs(1)).await;
     let cancel = async {
         sleep(Duration::from_secs(1)).await;
-        client.cancel_token().cancel_query(NoTls).await.unwrap();
+        for session in [&client, &read_only_client, &savepoint_client] {
+            session.cancel_token().cancel_query(NoTls).await.unwrap();
+        }
         sleep(Duration::from_secs(1)).await;
         cluster.resume_node("log-2");
     };
-    // The client sends all requests before the first response. Any of them may fail, and a longer stall ends the session.
-    let _results = tokio::join!(
+    // Each client sends all requests before the first response. Any of them may fail, and a longer stall ends the session.
+    let (.., commit_result, ()) = tokio::join!(
         biased;
         client.batch_execute("BEGIN"),
         client.batch_execute("DELETE FROM orders"),
         client.batch_execute("ROLLBACK"),
+        read_only_client.batch_execute("SET default_transaction_read_only = on"),
+        read_only_client.batch_execute("DELETE FROM orders"),
+        savepoint_client.batch_execute("SAVEPOINT latest"),
+        savepoint_client.batch_execute("DELETE FROM items"),
+        savepoint_client.batch_execute("ROLLBACK TO latest"),
+        savepoint_client.batch_execute("COMMIT"),
         cancel
     );
     let observer = main.wait_for_connection().await;
     assert_eq!(query_i64(&observer, "SELECT count(*) FROM orders").await, 1);
+    if commit_result.is_ok() {
+        assert_eq!(query_i64(&observer, "SELECT count(*) FROM items").await, 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

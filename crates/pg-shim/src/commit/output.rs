@@ -10,7 +10,10 @@ use super::{
     cancellation::{self, CANCELLATION_DELAY},
     drain, early_release, get_channel, row_waits,
 };
-use crate::abi::{ErrorData, GetConfigOption, ProcDiePending, QueryCancelPending};
+use crate::abi::{
+    ErrorData, GetConfigOption, NodeTag, ProcDiePending, QueryCancelPending, T_DiscardStmt,
+    T_TransactionStmt, T_VariableSetStmt,
+};
 use crate::report::pack_sqlstate;
 use commit_channel::PostgresEnd;
 use read_protocol::{ClientClock, Lease, Session, TcpTimestamp};
@@ -22,6 +25,9 @@ use std::{
 };
 
 const DISCONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// These end at once in PostgreSQL, so clients pipeline statements that depend on their success. pgJDBC
+/// does so after `BEGIN`, and after `SAVEPOINT`, whose failure makes it roll back to the previous one.
+const EXEMPT_COMMANDS: [NodeTag; 3] = [T_TransactionStmt, T_VariableSetStmt, T_DiscardStmt];
 
 thread_local! {
     static PROCESS_ID: u32 = std::process::id();
@@ -33,8 +39,10 @@ thread_local! {
     static HAS_CANCELLATION_ERROR: Cell<bool> = const { Cell::new(false) };
     /// Whether a cancel request arrived while input was held. PostgreSQL discards such a request.
     static HAS_DEFERRED_CANCEL: Cell<bool> = const { Cell::new(false) };
-    /// Whether a `BEGIN` has left such a request to the next statement of the same input. Output does not clear it.
+    /// Whether an exempt command has left such a request to the next pipelined statement. Output does not clear it.
     static HAS_POSTPONED_CANCEL: Cell<bool> = const { Cell::new(false) };
+    /// Whether the socket had more input at the end of the hold in which the request arrived.
+    static HAS_PIPELINED_INPUT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Why a wait has ended the session.
@@ -95,21 +103,25 @@ pub fn hold_input(socket: c_int, input: &[u8], origin: InputOrigin) -> Result<()
     let cancel_flag = unsafe { AtomicI32::from_ptr(&raw mut QueryCancelPending) };
     // A cancel request from before the input does not apply to it.
     let earlier_flag = cancel_flag.swap(0, Relaxed);
-    HAS_POSTPONED_CANCEL.set(false);
+    // Outside a transaction, a backend of a pool may have got another client.
+    // SAFETY: reads a variable of this process.
+    if !(HAS_PIPELINED_INPUT.take() && unsafe { crate::abi::IsTransactionOrTransactionBlock() }) {
+        HAS_POSTPONED_CANCEL.set(false);
+    }
     row_waits::admit_transaction();
     drain::hold_session(socket);
     let result = wait_for_lease(socket)
         .and_then(|()| crate::replica::wait_for_read_index(socket, input, is_within_lease));
     if cancel_flag.fetch_or(earlier_flag, Relaxed) != 0 {
         HAS_DEFERRED_CANCEL.set(true);
+        HAS_PIPELINED_INPUT.set(has_event(socket, libc::POLLIN));
     }
     result
 }
 
 /// Must follow each parse analysis, and precede each plan and utility command.
 ///
-/// A `BEGIN` is exempt: after its failure, the requests that are pipelined behind it would each commit.
-/// pgJDBC sends it as a query of its own, together with the transaction's first statement.
+/// A command of `EXEMPT_COMMANDS` leaves the request to the next statement.
 ///
 /// # Safety
 ///
@@ -118,12 +130,9 @@ pub unsafe fn deliver_deferred_cancel(command: *mut crate::abi::Node) {
     // A pipelined statement starts without new input.
     cancellation::clear_cancellation();
     // SAFETY: as for this function.
-    let begins_transaction = || unsafe {
-        !command.is_null()
-            && [c"BEGIN", c"START TRANSACTION"]
-                .contains(&crate::service_role::get_command_name(command))
-    };
-    if (HAS_DEFERRED_CANCEL.get() || HAS_POSTPONED_CANCEL.get()) && begins_transaction() {
+    let is_exempt =
+        || unsafe { command.as_ref() }.is_some_and(|it| EXEMPT_COMMANDS.contains(&it.type_));
+    if (HAS_DEFERRED_CANCEL.get() || HAS_POSTPONED_CANCEL.get()) && is_exempt() {
         HAS_DEFERRED_CANCEL.set(false);
         HAS_POSTPONED_CANCEL.set(true);
     } else if signal_deferred_cancel() {
@@ -198,7 +207,7 @@ pub fn wait_while_connected(
     // An ordinary wait loses no reply, also if the client has closed its half of the connection.
     while !wait_once(check_time.saturating_sub(elapsed)) {
         if elapsed >= check_time {
-            if is_terminated() || is_disconnected(socket) {
+            if is_terminated() || has_event(socket, libc::POLLRDHUP) {
                 return Err(SessionEnd::Closed);
             }
             if elapsed >= CANCELLATION_DELAY && is_cancelled(elapsed) {
@@ -235,10 +244,10 @@ fn is_cancelled(wait_duration: Duration) -> bool {
         || is_cancel_pending()
 }
 
-fn is_disconnected(socket: c_int) -> bool {
+fn has_event(socket: c_int, events: libc::c_short) -> bool {
     let mut request = libc::pollfd {
         fd: socket,
-        events: libc::POLLRDHUP,
+        events,
         revents: 0,
     };
     // SAFETY: `request` is one valid entry.
