@@ -1,4 +1,4 @@
-# A paused undo committed after its token was revoked
+# A paused undo committed after its token was revoked (open below format version 4)
 
 **Found by** an independent model that checked [the earlier fix](revoked-token-finishes-stream.md).
 
@@ -26,5 +26,11 @@ A check that starts after a chunk has arrived is valid for that chunk however lo
 take 10 s and restart that compute. While a read of the record takes over 0.5 s, each chunk of a token's response waits for one. An undo without a token has one round trip less.
 The entry needs format version 4. Before that, the undo checks its token once, and 0.2.0 does not check it.
 
+**Still open.** Below format version 4, an undo that waits inside its `COMMIT` still commits after the revocation has returned. An independent model showed that beside nodes of 0.2.0,
+with the worker on a host of either release. The removed deadline had covered a pause of the worker there, but not this one.
+
+**Left to try.** A revocation below that version could fence every running writer of the tenant, which ends their sessions.
+
 **Tests.** `revocation_restarts_a_compute_only_for_an_undo_that_is_paused_in_its_commit` stops a real backend inside its `COMMIT`, and replaces the two tests of the deadline.
 `check_that_outlasts_a_revocation_confirms_no_later_call`, and `undo_commits::` in the catalog's tests.
+`revocation_ends_a_paused_commit_beside_the_previous_release` is expected to fail.
