@@ -29,4 +29,8 @@ A replica's process checks again after each invalidation, because its writer can
 Placement does not know packages, so a failover during a rolling package upgrade can disable the extension until that host has the package.
 Nothing is recorded about the use of a package under an earlier release, or about two builds with one `default_version`.
 
+**Still open.** An independent model found that a parallel worker records nothing, and its leader does not see a lookup inside a function's body.
+`package_that_only_a_parallel_worker_has_used_is_recorded` is the expected failure. No fix was tried: the worker would have to pass the extension to its leader.
+That model also saw that the first use waits for an open `ALTER` or `DROP EXTENSION` of the same extension.
+
 **Tests.** Those of `extension_packages`. `data_of_a_newer_package_is_not_misread_before_the_extension_is_updated` has a made-up package, and was an expected failure.

@@ -25,6 +25,8 @@ const BATCH_DURATION: Duration = Duration::from_millis(100);
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A cut-over ends the follower's session of the target, also the first one.
+const START_ATTEMPT_COUNT_MAX: u64 = 3;
 
 /// Rows that a batch changes were read recently, and are cached.
 const APPLIER_SETTINGS: &str =
@@ -285,8 +287,9 @@ impl<'a> Applier<'a> {
 /// Applies the source's commits through lost connections, and returns once another process has cut over.
 pub fn follow_source(import: &Import, target: &Target) -> Result<()> {
     let (mut claim, mut last_message) = (Claim::NewFollower, String::new());
-    let mut has_started = false;
+    let (mut has_started, mut attempt_count) = (false, 0);
     loop {
+        attempt_count += 1;
         let mut attempt = || -> Result<()> {
             let progress = Progress::acquire(import, target, claim)?;
             let Some(progress) = progress.filter(|it| it.phase != Phase::Complete) else {
@@ -303,7 +306,10 @@ pub fn follow_source(import: &Import, target: &Target) -> Result<()> {
             applier.apply_until(Lsn::MAX)
         };
         match attempt() {
-            Err(error) if has_started && is_transient(&error) => {
+            Err(error)
+                if is_transient(&error)
+                    && (has_started || attempt_count < START_ATTEMPT_COUNT_MAX) =>
+            {
                 let message = format!("Reconnecting: {error:#}");
                 if message != last_message {
                     (import.report_progress)(&message);

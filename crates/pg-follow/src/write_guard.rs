@@ -99,11 +99,26 @@ pub fn create_functions(import: &Import, source: &Connection) -> Result<()> {
     define_functions(import, source, "")
 }
 
+/// Fails if another role has run a cut-over, whose changes the role of `source` cannot reverse.
+fn check_guard_owner(import: &Import, source: &Connection) -> Result<()> {
+    let owners = source.query_column(&format!(
+        "SELECT DISTINCT proowner::regrole FROM pg_proc WHERE pronamespace = to_regnamespace('{}') AND NOT pg_has_role(proowner, 'USAGE')",
+        import.name
+    ))?;
+    ensure!(
+        owners.is_empty(),
+        "the role {} has run --cut-over, after which the source may refuse writes; repeat the command with that role in --from",
+        format_items(owners)
+    );
+    Ok(())
+}
+
 pub fn resume_writes(import: &Import, source: &Connection) -> Result<()> {
     if source.query_flag(&format!(
         "SELECT to_regnamespace('{}') IS NOT NULL",
         import.name
     ))? {
+        check_guard_owner(import, source)?;
         resume_sequences(import, source)?;
         create_functions(import, source)?;
         remove_superuser_guard(import, source)?;

@@ -14,7 +14,7 @@ use crate::import_follow::{
 };
 
 pub struct FollowedSource {
-    follower: Child,
+    pub follower: Child,
     pub cluster: TestCluster,
     pub server: StockPostgres,
     /// That of `--from`.

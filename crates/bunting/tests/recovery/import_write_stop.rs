@@ -3,8 +3,9 @@
 use test_cluster::{Client, connect_client, query_i64, query_rows, query_text, wait_until};
 use tokio_postgres::error::SqlState;
 
+use crate::import::expect_refusal;
 use crate::import_cut_over::{CREATE_PRICES, DELETE_PRICES, FollowedSource, expect_sqlstate};
-use crate::import_follow::{connect_read_write, list_arguments, start_import};
+use crate::import_follow::{connect_read_write, list_arguments, start_follower, start_import};
 
 /// The event trigger draws a key for each DDL statement. `web` has grants of its own, and has passed one on.
 const AUDITED_SCHEMA: &str = r"
@@ -76,6 +77,9 @@ async fn cut_over_of_a_superuser_stops_read_write_sessions_until_it_fails_or_is_
         query_text(owner, query).await
     );
 
+    let arguments = ["--from", &owner_url, "--abandon"];
+    let expected = ["the role postgres has run --cut-over"];
+    expect_refusal(&source.cluster, &arguments, &expected).await;
     source.run_import("--abandon").await;
     let client = connect_client(&owner_url).await;
     assert_eq!(query_text(&client, READ_STATE).await, expected_state);
@@ -115,6 +119,28 @@ async fn source_admits_no_ddl_between_the_last_check_and_the_switch() {
         query_rows(&tenant, "ROLLBACK").await;
     };
     tokio::join!(source.run_import("--cut-over"), create_tables);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follower_reconnects_after_the_loss_of_its_first_session() {
+    let mut source = FollowedSource::start_with_role("shop", "", CREATE_PRICES).await;
+    source.follower.kill().await.unwrap();
+    let tenant = source.connect_to_tenant().await;
+    query_rows(&tenant, "BEGIN READ WRITE; LOCK bunting_import.progress").await;
+    // A cut-over ends the holder of the advisory lock.
+    let end_session = async {
+        let termination = "SELECT count(pg_terminate_backend(pid, 60000)) FROM pg_locks
+            WHERE relation = 'bunting_import.progress'::regclass AND mode = 'AccessShareLock' AND NOT granted";
+        wait_until("the follower reads its position", async || {
+            query_i64(&tenant, termination).await > 0
+        })
+        .await;
+        query_rows(&tenant, "ROLLBACK").await;
+    };
+    tokio::join!(
+        start_follower(&source.cluster, &source.url, "Following"),
+        end_session
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

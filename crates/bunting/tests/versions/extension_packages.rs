@@ -156,3 +156,17 @@ async fn readers_need_no_record_and_obey_a_later_one() {
     execute_sql(&operator, RAISE_RECORD).await;
     expect_error(&replica, COMPARE_TEXTS, "newer than its package").await;
 }
+
+/// A parallel worker cannot update the catalog, and its leader does not see the lookups inside a function.
+#[tokio::test]
+#[should_panic(expected = "the package is not recorded")]
+async fn package_that_only_a_parallel_worker_has_used_is_recorded() {
+    let (_cluster, branches) = create_tenant_of_each_version().await;
+    let client = branches[1].connect_client().await;
+    let script = "CREATE EXTENSION citext VERSION '1.4';
+        CREATE FUNCTION compare_texts() RETURNS bool PARALLEL SAFE LANGUAGE plpgsql AS $$BEGIN RETURN 'a'::citext = 'A'; END$$;
+        SET debug_parallel_query = on; CREATE TABLE items AS SELECT compare_texts()";
+    execute_sql(&client, script).await;
+    let version = query_text(&client, READ_RECORDED_VERSION).await;
+    assert!(!version.is_empty(), "the package is not recorded");
+}
