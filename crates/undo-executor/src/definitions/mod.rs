@@ -303,6 +303,9 @@ async fn check_later_changes(
             ));
     }
     let current = list_entries(session, HAS_OID, &[&list_surviving_oids(reversal)]).await?;
+    let changes = reversal.changes.iter();
+    let drops = changes.filter(|it| matches!(it, Change::Drop(_)));
+    let recreated_ids = HashSet::<_>::from_iter(drops.map(|it| &it.get_entry().id));
     for change in &reversal.changes {
         let (entry, fields) = match change {
             Change::Drop(_) => continue,
@@ -317,10 +320,12 @@ async fn check_later_changes(
                 )
             }
         };
+        // An adopted index is recreated with its earlier `CLUSTER_FIELD`, which would reverse a later `CLUSTER`.
+        let is_compared = |name: &str| name != CLUSTER_FIELD || recreated_ids.contains(&entry.id);
         let differs = |now: &Entry| {
             fields
                 .iter()
-                .any(|name| *name != CLUSTER_FIELD && now.fields[*name] != entry.fields[*name])
+                .any(|name| is_compared(name) && now.fields[*name] != entry.fields[*name])
         };
         let action = match current.get(&entry.id) {
             None => "dropped",
