@@ -9,7 +9,7 @@
 | 128, 138 and others | A request for `--set` without a documented cause | An undo had recreated the column, and the restored row is from a time without it | The refusal is right. It is documented now, and the test accepts it only after a drop and a later undo in that table |
 | 217, 713 | "Missed conflict" of an inserted row that was deleted since | The transaction that was open during the undo reused its key. The undo writes no such row, and may precede that commit | The oracle accepts both orders for exactly that row |
 | 139 | One moved row counts as two conflicts | | [Open](undo-counts-moved-row-twice.md) |
-| 876 | Two more dependent rows than the oracle permits, in a period that truncates a partitioned table with a foreign key to itself | Not found. The oracle may be wrong too | Open. `make test-undo SEED=1799613942876 CASE_COUNT=1` repeats it |
+| 876 | Two more dependent rows than the oracle permits | A `citext` key went from `Key11` to `KEY11`, which reset a child's reference. Another commit wrote the parent, so that change is a conflict, and the parent returns from a later `TRUNCATE` as `KEY11`. A restored child depends on the conflict that removed its key, although an equal key returns | Open. An independent model replayed the statements: the child and its own child stay deleted and are counted, and the table's other 11 rows return. The oracle is right. Expected failure: `equal-parent-key` in `false_conflicts` |
 
 **A weak oracle.** It accepted a conflict for an inserted row that was deleted since if any later change was untraceable, and a delete always counted as that.
 So the exemption covered every such row. It now needs a write after the script or during the undo, a move in that table, a replacement, or a further write of the mistake.
