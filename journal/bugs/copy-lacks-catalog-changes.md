@@ -20,7 +20,19 @@ At a new location, it reads each of those records before its first write there, 
 | Waiting for the flush without a limit | A controller's failed disk would stop failovers. The wait ends after 250 ms. Appends do not queue behind flushes, so a slow flush loses a version only with a power failure |
 | The check at every start | It reads every record. At the same URL, each read compares its own record |
 
-**Cost.** An append and a shared flush for each catalog write, concurrent with the copies on log nodes. Its effect on a restore's latency was not measured. About 100 bytes of memory and disk for each tenant, and one GET for each at a new location.
+**Cost.** An append and a shared flush for each catalog write, concurrent with the copies on log nodes. About 100 bytes of memory and disk for each tenant name, also after its purge, and one GET for each at a new location.
+
+An independent model timed restores through the API, with debug builds on 32 cores at a load of about 200. Each figure is the median of 15 restores, and the runs of each pair alternated.
+
+| Cluster | Medians, in ms |
+|---|---|
+| On ext4, an earlier commit without the file | 62, 58, 64, 74, 56, 58 |
+| On ext4, with the file | 82, 76, 51, 61, 44, 71 |
+| In memory | 42, 45, 58 |
+| In memory, with the controller's directory on ext4 | 63, 49, 57 |
+| In memory, while every write of the file fails | 310 |
+
+So the flush's cost is within the noise of that machine, and a failed disk adds the timeout to each restore.
 
 **Still open.** The controller that made the change does not take part, because its disk is lost or has stalled, or because another one has accepted the copy before it starts. It then exits, but too late.
 
