@@ -94,10 +94,12 @@ impl Planner<'_> {
         let warm_node = (shard.standby.iter().chain(&shard.displaced_owner))
             .filter(|node| !topology.is_down(node))
             .filter_map(|node| topology.find_node(&node.name))
-            .find(|node| node.can_take_over_from(topology, source) && is_backoff_over(node));
+            .find(|node| node.can_take_over_from(topology, source));
         if let Some(node) = warm_node {
             // Its next pings show whether it has failed together with the owner.
-            return (!node.has_missed_ping).then(|| node.record.node.clone());
+            // During its backoff no other node is chosen, which would have none of the pages.
+            let is_ready = !node.has_missed_ping && is_backoff_over(node);
+            return is_ready.then(|| node.record.node.clone());
         }
         let down_time = owner.map(|node| node.down_time);
         let is_stable = |node: &NodeView| {

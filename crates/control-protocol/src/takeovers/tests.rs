@@ -190,10 +190,14 @@ fn flapping_nodes_take_shards_from_each_other_only_after_a_backoff() {
 
 #[test]
 fn backoff_applies_only_if_both_the_owner_and_the_target_flap() {
-    // The counts of the owner, its standby and a third node, and the expected target.
-    for (flap_counts, expected_index) in [([1, 9, 9], 1), ([9, 1, 0], 1), ([9, 9, 1], 2)] {
+    // The counts of the owner and two other nodes, whether the second is a standby, and the expected target.
+    for (flap_counts, has_standby, expected_index) in [
+        ([1, 9, 9], true, 1),
+        ([9, 1, 0], true, 1),
+        ([9, 9, 1], false, 2),
+    ] {
         let mut cluster = Cluster::new(3, 1, 1);
-        cluster.tenant.page_shards[0].standby = Some(cluster.get_address(1));
+        cluster.tenant.page_shards[0].standby = has_standby.then(|| cluster.get_address(1));
         for (node, flap_count) in cluster.topology.nodes.iter_mut().zip(flap_counts) {
             node.flap_count = flap_count;
         }
@@ -202,6 +206,20 @@ fn backoff_applies_only_if_both_the_owner_and_the_target_flap() {
         let expected = cluster.get_address(expected_index);
         assert_eq!(cluster.tenant.page_shards[0].node, expected);
     }
+}
+
+#[test]
+fn flapping_standby_is_not_passed_over_for_a_node_without_the_pages() {
+    let mut cluster = Cluster::new(3, 1, 1);
+    cluster.tenant.page_shards[0].standby = Some(cluster.get_address(1));
+    for node in &mut cluster.topology.nodes[..2] {
+        node.flap_count = 2;
+    }
+    cluster.mark_down([0], 3);
+    assert_eq!(cluster.apply_takeovers(), (0, true));
+    cluster.mark_down([0], 4);
+    assert_eq!(cluster.apply_takeovers(), (1, false));
+    assert_eq!(cluster.tenant.page_shards[0].node, cluster.get_address(1));
 }
 
 #[test]
