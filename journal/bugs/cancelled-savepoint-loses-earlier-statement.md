@@ -11,7 +11,7 @@ each statement. When that failed, its `ROLLBACK TO` found the previous savepoint
 
 **Fix.** All transaction control, `SET`, `RESET` and `DISCARD` leave the cancellation to the next statement. With only that change, the timeout had no
 effect in 5 of 8 pooled runs, because the statement came in a later read. So in a transaction, the cancellation now also reaches
-input that was in the socket when the wait ended, which the client sent before any reply. Then 20 of 20 runs failed the statement and kept the earlier row.
+input that was in the socket when the wait ended, which the client sent before any reply. Then 14 of 14 runs failed the statement and kept the earlier row.
 
 **Limits.** As in PostgreSQL, a cancellation can have no effect: outside a transaction if the next statement needs a further read, and if that
 statement is longer than the read. A `SELECT set_config(...)` is cancelled like any query.

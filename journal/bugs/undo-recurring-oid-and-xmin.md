@@ -21,3 +21,6 @@ A `VACUUM FULL` of `pg_largeobject_metadata` in that range is a refusal, because
 
 **Tests.** `table-oid-and-xid`, `large-object-oid-and-xid` and `large-object-with-a-recurring-xid` in `counters::a_reused_id_hides_no_catalog_change`,
 `diff::a_script_tells_objects_apart_that_share_their_oid_and_xmin` and `diff::a_script_is_refused_after_a_conversion_with_the_xmin_of_a_new_table`.
+
+**Still open,** from reading, without an attempt or a test: a table that is replaced while the undo or its script is pending, a large object that a transaction replaces
+which was open when the script was printed, and `diff --sql` of branches without a snapshot of their ancestor.
