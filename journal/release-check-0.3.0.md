@@ -11,7 +11,7 @@ The eight that the report shows took 60 to 114 s. Every other promise held, in 1
 Those eight began in the second round's `delay-flushes`, which kills both page nodes and then restores each tenant many times. The controller logged 26 times that a page node could not keep up with the log,
 and the page nodes later missed pings and took shards from each other. The same scenario passed in the first round. The probable cause is a lack of CPU time, beside
 [the replay after a takeover](../docs/known-issues.md#an-unavailable-branch-or-node). [The backoff of takeovers](bugs/slow-page-nodes-exchange-shards.md) came after that commit,
-but cannot explain the first four, which began before any missed ping.
+but cannot explain the first four, which began before those missed pings.
 
 Two page nodes each logged one missing layer: one as it resumed from a pause, and one just after it had counted as down. No read failed the check.
 
